@@ -22,14 +22,16 @@ final class RandomSourceHistory {
   private static final String SWAP_TABLES =
       "ALTER TABLE a RENAME TO x; ALTER TABLE b RENAME TO a; ALTER TABLE x RENAME TO b";
 
-  /** Takes the subscriber longer than one of its commits. */
-  private static final String FILLER = "INSERT INTO filler SELECT generate_series(1, 60000)";
+  /** Its TRUNCATE needs the local lock at once. */
+  private static final String FILLER =
+      "TRUNCATE filler; INSERT INTO filler SELECT generate_series(1, 60000)";
 
   private final SqlClient source;
   private final Random random;
   private final String spareName;
   private final Set<String> states = ConcurrentHashMap.newKeySet();
   private int stepNumber;
+  private int backlogCount;
   private boolean isAttached;
   private volatile boolean isStopped;
 
@@ -39,7 +41,7 @@ final class RandomSourceHistory {
     spareName = "public.spare" + seed;
     source.execute(
         """
-        CREATE TABLE step (number int PRIMARY KEY); INSERT INTO step VALUES (0); CREATE TABLE filler (n int);
+        CREATE TABLE step (number int PRIMARY KEY); INSERT INTO step VALUES (0); CREATE TABLE filler (n text);
         CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (-1, 1);
         CREATE TABLE b (id int PRIMARY KEY, n int); INSERT INTO b VALUES (-2, 2);
         CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id);
@@ -52,13 +54,12 @@ final class RandomSourceHistory {
 
   /** Reverts a change after several commits, so that the last catalog does not show it. */
   void commitBacklog() throws SQLException {
-    boolean swapsTables = random.nextBoolean();
+    boolean swapsTables = backlogCount++ / 2 % 2 == 0;
     commitStep(swapsTables ? SWAP_TABLES : togglePartition());
     for (int index = 0; index < 4; index++) {
       commitStep(FILLER);
     }
     commitStep(swapsTables ? SWAP_TABLES : togglePartition());
-    commitStep(generateChange());
   }
 
   void commitChanges() throws SQLException {

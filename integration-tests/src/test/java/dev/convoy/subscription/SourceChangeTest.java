@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -237,6 +238,48 @@ class SourceChangeTest {
   }
 
   @Test
+  void acceptsUniqueKeyButNoOtherRewrite() throws SQLException {
+    changeSource(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)");
+    createSubscription("");
+    convoy.execute("CREATE UNIQUE INDEX ON t (a)");
+    convoy.assertFails("23505", "ALTER TABLE t ADD UNIQUE (b)");
+    for (String change :
+        List.of("ALTER b TYPE int USING a", "DROP b, ADD b int", "DROP CONSTRAINT t_pkey")) {
+      convoy.assertFails("55000", "ALTER TABLE t ADD UNIQUE (a, id), " + change);
+    }
+    changeSource("UPDATE t SET a = 3 - a");
+    assertSameRows("TABLE t", "SELECT id FROM t WHERE a = 1");
+  }
+
+  @Test
+  void advancesDuringContinuousChanges() throws Exception {
+    changeSource("CREATE TABLE t (id int, n int)");
+    createSubscription("");
+    try (var _ = repeatInBackground("ALTER TABLE t ALTER n SET STATISTICS 10")) {
+      for (int index = 0; index < 2; index++) {
+        changeSource(
+            "ALTER TABLE t ADD c%s int DEFAULT 1; INSERT INTO t VALUES (1)".formatted(index));
+        assertSameRows("TABLE t");
+      }
+    }
+  }
+
+  @Test
+  void commitsCopyWithColumnOfOtherTable() throws Exception {
+    changeSource("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE u AS SELECT 1 AS id");
+    createSubscription("");
+    try (var _ = repeatInBackground("SELECT pg_logical_emit_message(true, 'other', '')")) {
+      for (int index = 0; index < 3; index++) {
+        changeSource(
+            "ALTER TABLE u ADD c%s int; ALTER TABLE t ALTER n TYPE int USING n + 1"
+                .formatted(index));
+        assertSameRows("SELECT * FROM t, u");
+      }
+    }
+  }
+
+  @Test
   void listsNewTableAsIgnored() throws Exception {
     changeSource("CREATE TABLE t (id int)");
     createSubscription("");
@@ -290,20 +333,21 @@ class SourceChangeTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE t ADD m int DEFAULT 5; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n; ALTER TABLE t ALTER n SET NOT NULL",
+        "ALTER TABLE t ADD m int; UPDATE t SET m = 5; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n",
         "ALTER TABLE t DROP n",
         "DROP TABLE high"
       })
   void repeatsCopyAfterConcurrentChange(String sql) throws Exception {
-    changeSource(
-        ONE_PARTITION
-            + "CREATE TABLE high PARTITION OF t DEFAULT; ALTER TABLE t ALTER n SET NOT NULL");
+    changeSource(ONE_PARTITION + "CREATE TABLE high PARTITION OF t DEFAULT");
     convoy.execute(SourceServer.formatCreate(name, server) + " WITH (enabled = false)");
     try (SqlClient client = openConvoy()) {
       client.execute("BEGIN; LOCK TABLE t");
       convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
       SourceServer.waitForLockRequest(convoy);
       changeSource(sql);
+      // This lock is granted when the transaction of that copy has ended.
+      client.execute("COMMIT; BEGIN; LOCK TABLE t");
+      assertThat(convoy.queryRows("TABLE t")).isSubsetOf(source.queryRows("TABLE t"));
       client.execute("COMMIT");
     }
     SourceServer.waitForState(convoy, name, "state <> 'copying'");
@@ -360,7 +404,13 @@ class SourceChangeTest {
       Future<?> checks = executor.submit(() -> history.checkSnapshots(reader));
       for (int round = 0; round < Integer.getInteger("random.roundCount", 4); round++) {
         history.commitBacklog();
-        convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+        // A slow subscriber would commit within the backlog.
+        convoy.execute("BEGIN; LOCK TABLE filler");
+        try (SqlClient client = openConvoy()) {
+          client.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+        }
+        Thread.sleep(1500);
+        convoy.execute("COMMIT");
         if (round % 2 == 0) {
           history.commitChanges();
         }
@@ -370,6 +420,25 @@ class SourceChangeTest {
       history.stopChecks();
       checks.get();
     }
+  }
+
+  private AutoCloseable repeatInBackground(String sql) {
+    AtomicBoolean isStopped = new AtomicBoolean();
+    Future<?> task =
+        executor.submit(
+            () -> {
+              try (SqlClient client = openSource()) {
+                while (!isStopped.get()) {
+                  client.execute(sql);
+                  Thread.sleep(1);
+                }
+              }
+              return true;
+            });
+    return () -> {
+      isStopped.set(true);
+      task.get();
+    };
   }
 
   private Future<?> commitInBackground(String sql) {

@@ -131,6 +131,7 @@ final class CatalogState {
               request.tableChanges().stream().map(CommitRequest.TableChange::tableId),
               droppedIds.stream())
           .flatMap(tableId -> contents.findRelationOfTable(tableId).stream())
+          .filter(table -> !requiresSubscription(request, table.relationId()))
           .forEach(table -> SubscribedTable.requireWritable(contents, table));
     }
 
@@ -149,6 +150,19 @@ final class CatalogState {
     }
     droppedIds.forEach(tableId -> tables.removeTable(tableId, index));
     return droppedIds;
+  }
+
+  /**
+   * Returns whether the statement has seen the subscription, and has rewritten the table with the
+   * same rows. Below cluster version 5, no request that writes a table has this precondition
+   * without a position.
+   */
+  private static boolean requiresSubscription(CommitRequest request, long relationId) {
+    return request.schemaChanges().stream()
+        .anyMatch(
+            change ->
+                change instanceof SchemaChange.Require(CatalogEntry.SubscribedTableEntry entry)
+                    && entry.key() == relationId);
   }
 
   private static boolean isSubscriptionPosition(CatalogKey<?, ?> key) {

@@ -28,7 +28,9 @@ final class PasswordRedaction {
         parsed.statement() instanceof Statement.Explain explain
             ? explain.statement()
             : parsed.statement();
+    // The body of a function can have any statement.
     return statement instanceof Statement.Bindable
+            && !(statement instanceof Statement.CreateFunction)
         ? parsed.sql()
         : AFTER_KEYWORD.matcher(parsed.sql()).replaceFirst("$1 ...");
   }

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import com.google.common.collect.Lists;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SubscribedTable;
@@ -8,7 +9,11 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.EnumDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.types.EnumType;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Objects;
 
@@ -20,6 +25,19 @@ record SubscribedTableGuard(StatementContext context) {
     CatalogContents contents = context.snapshot().getContents();
     if (contents.getMap(CatalogMap.SUBSCRIBED_TABLES).isEmpty()
         || context.client().isSubscriber()) {
+      return;
+    }
+    if (bound instanceof BoundStatement.AlterTable alter
+        && rewritesSameRows(alter)
+        && context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      // This precondition lets the commit replace the storage of a subscribed table.
+      contents
+          .findRelationOfTable(alter.oldTable().tableId())
+          .ifPresent(
+              table ->
+                  context
+                      .transaction()
+                      .requireUnchangedEntry(CatalogMap.SUBSCRIBED_TABLES, table.relationId()));
       return;
     }
     List<TableDescriptor> tables =
@@ -43,6 +61,20 @@ record SubscribedTableGuard(StatementContext context) {
     } else if (bound instanceof BoundStatement.Replace(EnumDescriptor type, _)) {
       checkObject(contents, type);
     }
+  }
+
+  /** Holds for a new unique key, which is checked by writing the rows again. */
+  private static boolean rewritesSameRows(BoundStatement.AlterTable alter) {
+    return alter.rows() != null
+        && alter.droppedOrdinals().isEmpty()
+        && alter.newTable().columns().equals(alter.oldTable().columns())
+        && alter.newTable().primaryKey().equals(alter.oldTable().primaryKey())
+        && switch (alter.rows().plan()) {
+          case Scan _ -> true;
+          case Project(Scan scan, var assignments) ->
+              Lists.transform(assignments, Assignment::expression).equals(scan.columns());
+          default -> false;
+        };
   }
 
   /** Raises 55000 if {@code object} is a subscribed table, or the type of one of its columns. */

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * {@link CopyRequiredException}.
  */
 final class SchemaTracker {
+  /** How many reads of the catalog may differ from their predecessors between two commits. */
+  private static final int MAX_CHANGE_COUNT = 20;
+
+  /** The source changes its definitions so often that only a snapshot gives them with an LSN. */
+  static final class SnapshotRequiredException extends RuntimeException {}
+
   private final SubscriberSession session;
   private final TableDefinitions definitions;
   private final SourceCatalog catalog;
@@ -46,6 +52,8 @@ final class SchemaTracker {
 
   /** {@link #observedTables} may have changes that committed at any LSN below this one. */
   private long minCommitLsn;
+
+  private int changeCount;
 
   /** The heaps that were created before the last commit. */
   private Set<Long> committedHeapOids;
@@ -108,6 +116,9 @@ final class SchemaTracker {
         .map(source -> requireNonNull(previous.get(source.oid())))
         .allMatch(
             old -> new TableChanges(old, getPublishedTable(observedTables, old)).isUnchanged())) {
+      if (++changeCount > MAX_CHANGE_COUNT) {
+        throw new SnapshotRequiredException();
+      }
       minCommitLsn = catalog.connection().requestLogFlush();
     }
   }
@@ -140,6 +151,7 @@ final class SchemaTracker {
       List.copyOf(tables.keySet()).forEach(this::adoptDefinition);
       committedHeapOids = listHeapOids();
       isObservationApplied = true;
+      changeCount = 0;
     }
     return true;
   }

@@ -200,6 +200,15 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
                     row.getLong(7),
                     row.getBoolean(8)));
     if (heaps.values().stream().map(PublishedTable.Heap::oid).distinct().count() < heaps.size()) {
+      // The functions that list partitions read the latest catalog, not the snapshot.
+      if (!connection
+          .queryTexts(
+              "SELECT 1 FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE relispartition AND NOT inhdetachpending AND inhparent NOT IN (SELECT relid FROM pg_partition_ancestors(inhrelid)) AND relkind IN ('r', 'p')")
+          .isEmpty()) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the source has detached a partition while its catalog was read");
+      }
       throw SqlException.createUnsupported(
           "subscribing to a partition and to its parent through different publications");
     }

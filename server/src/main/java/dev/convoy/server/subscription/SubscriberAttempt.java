@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Copies the tables that need it, and then streams until a failure or an invisible commit. */
+/** Copies the tables that need it, and then streams until a failure. */
 record SubscriberAttempt(
     SubscriberSession session,
     Subscription subscription,
@@ -51,24 +51,34 @@ record SubscriberAttempt(
       if (subscription.needsCopy(session.readCatalog())) {
         copyTables();
       }
-      applier =
-          new ChangeApplier(
-              createDefinitions(),
-              getCatalog(connection),
-              visibility,
-              subscription.listTables(session.readCatalog()));
+      applier = createApplier(visibility);
     }
-    try {
-      streamChanges(applier);
-    } catch (CommitVisibility.PendingCommitException _) {
-      session.rollBack();
-      try (var _ = new CommitAcknowledger(subscription.source())) {
-        while (visibility.hasInvisibleDefinitions()) {
-          progress.recordSourceLsn(connection.readFlushedLsn());
-          Thread.sleep(SAMPLE_INTERVAL);
+    while (true) {
+      try {
+        streamChanges(applier);
+      } catch (SchemaTracker.SnapshotRequiredException
+          | CommitVisibility.PendingCommitException cause) {
+        session.rollBack();
+        try (var _ = new CommitAcknowledger(subscription.source())) {
+          if (cause instanceof SchemaTracker.SnapshotRequiredException) {
+            copyTables();
+          }
+          while (visibility.hasInvisibleDefinitions()) {
+            progress.recordSourceLsn(connection.readFlushedLsn());
+            Thread.sleep(SAMPLE_INTERVAL);
+          }
+          applier = createApplier(visibility);
         }
       }
     }
+  }
+
+  private ChangeApplier createApplier(CommitVisibility visibility) {
+    return new ChangeApplier(
+        createDefinitions(),
+        getCatalog(connection),
+        visibility,
+        subscription.listTables(session.readCatalog()));
   }
 
   private void streamChanges(ChangeApplier applier) throws InterruptedException {
@@ -162,19 +172,29 @@ record SubscriberAttempt(
                     relationId, new SubscribedTable(subscription.name(), current, false));
                 copied.put(relationId, current);
               });
-      try {
-        loadTables(copied, reader, snapshot);
-      } catch (SqlException failure) {
-        if (Subscriber.isPermanent(failure)) {
-          requireSameDefinitions(copied.values(), TableChanges::isUnchanged);
-        }
-        throw failure;
+      if (!copied.isEmpty()) {
+        loadCheckedTables(copied, reader, snapshot);
       }
-      requireSameDefinitions(copied.values(), TableChanges::hasSameOutput);
       positions.commitLsn(
           snapshot.lsn(),
           new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()));
     }
+  }
+
+  private void loadCheckedTables(
+      Map<Long, PublishedTable> copied,
+      SourceConnection reader,
+      SourceConnection.SlotSnapshot snapshot)
+      throws InterruptedException {
+    try {
+      loadTables(copied, reader, snapshot);
+    } catch (SqlException failure) {
+      if (Subscriber.isPermanent(failure)) {
+        requireSameDefinitions(copied.values(), TableChanges::isUnchanged);
+      }
+      throw failure;
+    }
+    requireSameDefinitions(copied.values(), TableChanges::hasSameOutput);
   }
 
   /** Raises 40001, which repeats the copy, unless {@code isSame} holds for the latest catalog. */
