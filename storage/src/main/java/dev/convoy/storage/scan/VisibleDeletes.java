@@ -7,8 +7,9 @@ import dev.convoy.storage.table.DeleteFilter;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.WriteStamp;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ final class VisibleDeletes implements SegmentCache.Entry {
     }
   }
 
-  private VisibleDeletes(int rowCount) {
+  VisibleDeletes(int rowCount) {
     this.rowCount = rowCount;
   }
 
@@ -63,7 +64,7 @@ final class VisibleDeletes implements SegmentCache.Entry {
     return cached.derivePositions(stored.marks(), filter);
   }
 
-  private PositionSet derivePositions(DeleteMarks marks, DeleteFilter filter) {
+  PositionSet derivePositions(DeleteMarks marks, DeleteFilter filter) {
     long version = filter.throughVersion();
     Base base = findBase(filter);
     if (!base.isSubsetOf(filter)) {
@@ -73,11 +74,13 @@ final class VisibleDeletes implements SegmentCache.Entry {
       }
       base = EMPTY_BASE;
     }
-    List<WriteStamp> pendingStamps = new ArrayList<>();
+    // The positions of these stamps are inherited, even if one has been decided since its test.
+    Set<WriteStamp> pendingStamps = new LinkedHashSet<>(base.pendingStamps());
+    pendingStamps.removeIf(stamp -> stamp.isCommittedThrough(version));
     Predicate<WriteStamp> includesPending =
         stamp -> {
           boolean isIncluded = filter.includesPending().test(stamp);
-          if (isIncluded && (pendingStamps.isEmpty() || !pendingStamps.getLast().equals(stamp))) {
+          if (isIncluded) {
             pendingStamps.add(stamp);
           }
           return isIncluded;

@@ -1,0 +1,13 @@
+# ledger-5: inserting a hidden key stopped its shard after a restart
+
+Found by independent test, ledger-5.
+
+**Symptom.** After ledger-1, the leader accepted a duplicate of a hidden key. The followers and the replay rejected it, and could not apply its commit.
+
+**Cause.** The key check reads the cache of [ledger-1](rolled_back_delete_in_cache_ledger-1.md), which differed between replicas.
+
+**Fix.** That of ledger-1. A log that 0.3.0 has already written in this way is not repaired, and such a replica still passes `/health`.
+
+**Test.** `VisibleDeletesTest`.
+
+**Cost.** None.
