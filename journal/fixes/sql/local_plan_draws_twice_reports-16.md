@@ -8,6 +8,6 @@ Found by independent test, reports-16.
 
 **Fix.** An abandoned attempt returns its values to the session, whose next calls of `nextval` get them. A statement with `setval` has no local plan. Declining all sequence calls would have taken the local plan from every upsert into a table with a `serial` column.
 
-**Test.** `upsert_row_order.slt`.
+**Test.** `BatchOrderTest.takesEachSequenceValueOnceBeyondALocalPlan`.
 
 **Cost.** One record for each value during an attempt. Not measured.

@@ -12,7 +12,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
  * snapshot. {@code -Dhistory.roundCount} runs more rounds.
  */
 final class BulkWriteHistoryTest {
-  private static final int WRITER_COUNT = 2;
   private static final int ROUND_COUNT = Integer.getInteger("history.roundCount", 1);
   private static final int MAX_ATTEMPT_COUNT = 20;
 
@@ -64,12 +62,10 @@ final class BulkWriteHistoryTest {
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       createTable(client);
       List<Future<Boolean>> writers =
-          IntStream.range(0, WRITER_COUNT)
-              .mapToObj(seed -> executor.submit(() -> runWriter(cluster, seed)))
+          IntStream.range(0, GROUP_COUNT)
+              .mapToObj(group -> executor.submit(() -> runWriter(cluster, group)))
               .toList();
-      BooleanSupplier isRunning = () -> !writers.stream().allMatch(Future::isDone);
-      Future<Boolean> holder = executor.submit(() -> holdRows(cluster, isRunning));
-      while (isRunning.getAsBoolean()) {
+      while (!writers.stream().allMatch(Future::isDone)) {
         REBUILT_INDEX.create(client);
         compareIndexes(client);
         REBUILT_INDEX.assertEqualsTable(client);
@@ -78,7 +74,6 @@ final class BulkWriteHistoryTest {
       for (Future<Boolean> writer : writers) {
         writer.get();
       }
-      holder.get();
 
       compareIndexes(client);
       assertThat(client.queryRows("SELECT id, amount FROM loads ORDER BY id"))
@@ -102,7 +97,7 @@ final class BulkWriteHistoryTest {
       index.create(client);
     }
     client.execute(
-        "INSERT INTO loads SELECT id, id / %d, mod(id, 7), date '2026-01-01' + mod(id, 30), 0, repeat('w', 20000) FROM generate_series(0, %d) id"
+        "INSERT INTO loads SELECT id, id / %d, mod(id, 7), date '2026-01-01' + mod(id, 30), 0, repeat('w', 40000) FROM generate_series(0, %d) id"
             .formatted(GROUP_SIZE, GROUP_COUNT * GROUP_SIZE - 1));
   }
 
@@ -113,27 +108,16 @@ final class BulkWriteHistoryTest {
   }
 
   /** Commits each kind of write once in each round. */
-  private boolean runWriter(TestCluster cluster, int seed) throws Exception {
-    try (SqlClient client = connect(cluster)) {
-      BulkWriter writer = new BulkWriter(client, seed, expectedAmounts);
+  private boolean runWriter(TestCluster cluster, int group) throws Exception {
+    try (SqlClient client = connect(cluster);
+        SqlClient holder = connect(cluster)) {
+      BulkWriter writer = new BulkWriter(client, holder, group, expectedAmounts);
       for (int round = 0; round < ROUND_COUNT; round++) {
         for (BulkWriter.Kind kind : BulkWriter.Kind.values()) {
           for (int attemptCount = 1; !writer.runTransaction(kind); attemptCount++) {
             assertThat(attemptCount).as("attempts of " + kind).isLessThan(MAX_ATTEMPT_COUNT);
           }
         }
-      }
-    }
-    return true;
-  }
-
-  private boolean holdRows(TestCluster cluster, BooleanSupplier isRunning) throws Exception {
-    try (SqlClient client = connect(cluster)) {
-      BulkWriter writer = new BulkWriter(client, WRITER_COUNT, expectedAmounts);
-      while (isRunning.getAsBoolean()) {
-        writer.holdRow(700);
-        // Lets the bulk writes that run again pass.
-        Thread.sleep(1000);
       }
     }
     return true;

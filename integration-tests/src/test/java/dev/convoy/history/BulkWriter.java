@@ -10,6 +10,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,10 +23,14 @@ import org.postgresql.PGConnection;
  */
 final class BulkWriter {
   static final int GROUP_COUNT = 2;
-  static final int GROUP_SIZE = 600;
+  static final int GROUP_SIZE = 900;
   private static final int COPIED_ROW_COUNT = 30_000;
+  private static final String FIND_WAITERS =
+      "SELECT 1 FROM pg_stat_activity WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))";
 
   private final SqlClient client;
+  private final SqlClient holder;
+  private final int ownGroup;
   private final Random random;
   private final AtomicIntegerArray expectedAmounts;
 
@@ -38,23 +44,29 @@ final class BulkWriter {
     BATCH
   }
 
-  /** {@code expectedAmounts} is indexed by id, and shared by all writers. */
-  BulkWriter(SqlClient client, long seed, AtomicIntegerArray expectedAmounts) {
+  /**
+   * @param holder a second session, which makes the writes of {@code client} run again
+   * @param ownGroup the rows of most writes, and the random seed
+   * @param expectedAmounts by id, shared by all writers
+   */
+  BulkWriter(SqlClient client, SqlClient holder, int ownGroup, AtomicIntegerArray expectedAmounts) {
+    this.holder = holder;
+    this.ownGroup = ownGroup;
     this.client = client;
     this.expectedAmounts = expectedAmounts;
-    random = new Random(seed);
+    random = new Random(ownGroup);
   }
 
   /** Runs a write of {@code kind} among rolled-back ones. Returns false after a 40001. */
-  boolean runTransaction(Kind kind) throws SQLException, IOException {
+  boolean runTransaction(Kind kind) throws Exception {
     pendingIds.clear();
-    int group = random.nextInt(GROUP_COUNT);
+    int group = random.nextInt(4) == 0 ? random.nextInt(GROUP_COUNT) : ownGroup;
     try {
       client.execute("BEGIN");
       if (random.nextBoolean()) {
         runRolledBackWrite(group);
       }
-      runWrite(kind, group);
+      runWriteAfterConflict(kind, group);
       if (random.nextBoolean()) {
         runRolledBackWrite(group);
       }
@@ -68,17 +80,30 @@ final class BulkWriter {
     return true;
   }
 
-  /** Locks one row for {@code holdMillis}, so that a bulk write waits for it and runs again. */
-  void holdRow(int holdMillis) throws SQLException, InterruptedException {
-    int id = random.nextInt(GROUP_COUNT * GROUP_SIZE);
+  private void runWriteAfterConflict(Kind kind, int group) throws Exception {
+    int id = group * GROUP_SIZE + random.nextInt(GROUP_SIZE);
     try {
-      client.execute("BEGIN; UPDATE loads SET amount = amount + 1 WHERE id = " + id);
-      Thread.sleep(holdMillis);
-      client.execute("COMMIT");
-      expectedAmounts.incrementAndGet(id);
+      holder.execute("BEGIN; UPDATE loads SET amount = amount + 1 WHERE id = " + id);
     } catch (SQLException failure) {
-      assertThat(failure.getSQLState()).as(failure.getMessage()).isEqualTo("40001");
-      client.execute("ROLLBACK");
+      holder.execute("ROLLBACK");
+      throw failure;
+    }
+    AtomicBoolean isWriting = new AtomicBoolean(true);
+    FutureTask<Integer> commit =
+        new FutureTask<>(
+            () -> {
+              while (isWriting.get() && holder.queryRows(FIND_WAITERS).isEmpty()) {
+                Thread.sleep(20);
+              }
+              holder.execute("COMMIT");
+              return expectedAmounts.incrementAndGet(id);
+            });
+    Thread.startVirtualThread(commit);
+    try {
+      runWrite(kind, group);
+    } finally {
+      isWriting.set(false);
+      commit.get();
     }
   }
 

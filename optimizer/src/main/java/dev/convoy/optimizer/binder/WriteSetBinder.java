@@ -9,6 +9,7 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import java.util.List;
 import java.util.Set;
@@ -112,6 +113,7 @@ public abstract class WriteSetBinder {
       statementCount += membership == Membership.ADDED ? 1 : 0;
       return membership;
     } catch (SqlException _) {
+      Cancellation.checkCancellation();
       // The statement raises the error again when it runs by itself.
       return Membership.REFUSED;
     } finally {
