@@ -43,5 +43,6 @@ A file that ends inside a page gets a successor instead of an append.
 That exposed a fault: a due snapshot made the periodic check for a stalled disk wait for the lock of the state. The scheduler now takes that lock on another thread.
 
 **Limit.** If a power loss hits a replicated metadata group within 200 ms of a commit, and that last batch is also damaged on every disk that has it, the commit is dropped with a warning only.
+[N4](../../fixes/recovery/damaged_commit_after_power_loss_N4.md) has since added the second sync to every metadata group.
 
 **Tests.** `RaftLogTest`, `LogDamageTest`, `PowerLossTest`. The last fails with XX001 if the log is opened without `O_DSYNC`.

@@ -20,24 +20,6 @@ class KnownFaultIssueTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  /** K1. No disk holds the last commit, and no node remembers it. */
-  @Test
-  void servesAnOlderStateAfterAllDisksAreRestored() throws Exception {
-    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
-      FaultyCluster cluster = scenario.getCluster();
-      cluster.stopNodes(cluster.getNodeIds());
-      cluster.getNodeIds().forEach(cluster::saveBackup);
-      scenario.startNodes(1, 2, 3);
-      scenario.waitUntilUp(1, 2, 3);
-      scenario.insertRows(1);
-      scenario.killNodes(1, 2, 3);
-      cluster.getNodeIds().forEach(cluster::restoreBackup);
-      scenario.startNodes(1, 2, 3);
-      scenario.waitUntilUp(1, 2, 3);
-      assertThat(scenario.countRows(1)).as("rows, of 200 acknowledged").isEqualTo(100);
-    }
-  }
-
   /** K62. */
   @Test
   void findsNoClusterWithoutARunningPeer() throws Exception {

@@ -93,6 +93,16 @@ public final class DurableFiles {
     return Optional.of(Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length));
   }
 
+  /** As {@link #readFile}, but a read error counts as a wrong checksum. */
+  public static Optional<byte[]> tryReadFile(Path file) {
+    try {
+      return readFile(file);
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}: {}", file, e.toString());
+      return Optional.empty();
+    }
+  }
+
   /**
    * Creates {@code directory} with {@code attributes}, and its missing ancestors without them, and
    * syncs each new directory entry.

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.concurrent.CompletionException;
+import com.google.common.base.Stopwatch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -24,6 +26,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Commits this node's transactions in batches. A batch is retried until it has an answer. */
 final class Committer {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A command that accepts a loss waits longer than this for a node that has fallen silent. */
+  private static final Duration MAX_UNCONFIRMED_DELAY = Duration.ofSeconds(1);
 
   private static final int MAX_BATCH_WEIGHT = 2048;
   private static final int SCHEMA_BYTES_PER_WEIGHT = 2048;
@@ -53,11 +58,15 @@ final class Committer {
   long commit(CommitRequest request) {
     TransactionId transaction = request.transaction();
     long metadataLossEra = metadata.getAcceptedLosses().getMetadataEra();
+    Stopwatch stopwatch = Stopwatch.createStarted();
     CompletableFuture<MetadataReply> reply = batcher.submit(weighRequest(request));
     return switch (awaitReply(reply, transaction)) {
       case MetadataReply.Committed(long version) -> {
         lease.finishTransaction(transaction);
         requireNoLaterLoss(request, metadataLossEra);
+        if (stopwatch.elapsed().compareTo(MAX_UNCONFIRMED_DELAY) > 0) {
+          confirmLateReply(version);
+        }
         yield version;
       }
       case MetadataReply.Rejected rejected -> throw rejected.toException();
@@ -71,10 +80,27 @@ final class Committer {
     if (losses.getMetadataEra() != metadataLossEra
         || request.participants().stream()
             .anyMatch(shard -> shard.position().getEra() < losses.getShardEra(shard.shardId()))) {
-      throw new SqlException(
-          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-          "the transaction may be part of a loss of data that an operator accepted during its commit");
+      throw createPossibleLoss();
     }
+  }
+
+  /** Asks the metadata group, because a node that was cut off is not told of a loss. */
+  private void confirmLateReply(long commitVersion) {
+    long lossVersion;
+    try {
+      lossVersion = metadata.readLossVersion().join();
+    } catch (CompletionException e) {
+      throw createUnknownOutcome(SqlException.from(e).getMessage(), e);
+    }
+    if (lossVersion > commitVersion) {
+      throw createPossibleLoss();
+    }
+  }
+
+  private static SqlException createPossibleLoss() {
+    return new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the transaction may be part of a loss of data that an operator accepted during its commit");
   }
 
   /** Throws 54000 for a request whose log entry would be too large for the members to exchange. */

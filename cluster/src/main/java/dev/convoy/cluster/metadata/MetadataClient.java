@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
@@ -31,6 +32,9 @@ public final class MetadataClient {
   private final HistoryTracker history;
   private final AcceptedLosses acceptedLosses;
 
+  /** The logged version in the last reply to {@link #read}. */
+  private volatile ClusterVersion clusterVersion = ClusterVersion.UNVERSIONED;
+
   public MetadataClient(LeaderClient leaders, int localNodeId, HistoryTracker history) {
     this.leaders = leaders;
     this.localNodeId = localNodeId;
@@ -40,6 +44,7 @@ public final class MetadataClient {
         MetadataProtocol.EXECUTE.endpoint(),
         MetadataProtocol.READ.endpoint(),
         MetadataProtocol.READ_FLOOR.endpoint(),
+        MetadataProtocol.READ_LOSS.endpoint(),
         MetadataProtocol.HEARTBEAT.endpoint(),
         MetadataProtocol.FIND_FINISHED.endpoint(),
         MetadataProtocol.STATUS.endpoint());
@@ -96,7 +101,26 @@ public final class MetadataClient {
   public CompletableFuture<MetadataUpdate> read(MetadataUpdate.Request request) {
     return readConfirmed(
             MetadataProtocol.READ, request, TIMEOUT, MetadataProtocol.ClaimedUpdate::claim)
-        .thenApply(MetadataProtocol.ClaimedUpdate::update);
+        .thenApply(
+            reply -> {
+              clusterVersion = reply.update().clusterVersion();
+              return reply.update();
+            });
+  }
+
+  /**
+   * Makes a linearizable read of the version of the last accepted loss. Returns 0 if there is none,
+   * and below cluster version 5, where the leader may lack this request.
+   */
+  public CompletableFuture<Long> readLossVersion() {
+    return clusterVersion.isAtLeast(ClusterVersion.V5)
+        ? readConfirmed(
+                MetadataProtocol.READ_LOSS,
+                new MetadataProtocol.LossRequest(),
+                TIMEOUT,
+                MetadataProtocol.ClaimedLoss::claim)
+            .thenApply(MetadataProtocol.ClaimedLoss::version)
+        : CompletableFuture.completedFuture(0L);
   }
 
   /**

@@ -107,6 +107,10 @@ final class MetadataLeader {
         replica.claimLeadership(), state.getFloor(request.groupId()));
   }
 
+  MetadataProtocol.ClaimedLoss readLoss() {
+    return new MetadataProtocol.ClaimedLoss(replica.claimLeadership(), state.getLastLossVersion());
+  }
+
   CompletableFuture<MetadataReply> execute(MetadataCommand command) {
     if (command instanceof MetadataCommand.RegisterGateway registration) {
       monitor.recordRegistration(registration.node().nodeId());

@@ -19,6 +19,8 @@ final class MetadataProtocol {
       new Operation<>("metadata.read", MetadataUpdate.Request.class, ClaimedUpdate.class);
   static final Operation<FloorRequest, ClaimedFloor> READ_FLOOR =
       new Operation<>("metadata.readFloor", FloorRequest.class, ClaimedFloor.class);
+  static final Operation<LossRequest, ClaimedLoss> READ_LOSS =
+      new Operation<>("metadata.readLoss", LossRequest.class, ClaimedLoss.class);
   static final Operation<Heartbeat, Heartbeat.Reply> HEARTBEAT =
       new Operation<>("metadata.heartbeat", Heartbeat.class, Heartbeat.Reply.class);
   static final Operation<Pending, Finished> FIND_FINISHED =
@@ -61,4 +63,11 @@ final class MetadataProtocol {
 
   @Tag("ClaimedFloor")
   record ClaimedFloor(LeaderClaim claim, CommitFloor floor) {}
+
+  @Tag("LossRequest")
+  record LossRequest() {}
+
+  /** {@code version} is that of the last accepted loss of any shard or of the metadata, or 0. */
+  @Tag("ClaimedLoss")
+  record ClaimedLoss(LeaderClaim claim, long version) {}
 }

@@ -63,6 +63,7 @@ public final class MetadataService {
     register(MetadataProtocol.FIND_FINISHED, MetadataLeader::findFinished);
     registerImmediate(MetadataProtocol.READ, MetadataLeader::read);
     registerImmediate(MetadataProtocol.READ_FLOOR, MetadataLeader::readFloor);
+    registerImmediate(MetadataProtocol.READ_LOSS, (current, _) -> current.readLoss());
     registerImmediate(MetadataProtocol.HEARTBEAT, MetadataLeader::recordHeartbeat);
     register(
         MetadataProtocol.STATUS, (current, _) -> current.getMonitor().awaitStatus(localNodeId));

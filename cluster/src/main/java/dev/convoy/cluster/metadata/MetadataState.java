@@ -281,6 +281,11 @@ public final class MetadataState implements ReplicatedState {
     return getShardMap().listGroupIds().stream().anyMatch(commitLog::isLossPending);
   }
 
+  /** A loss of metadata counts as one of every shard. */
+  synchronized long getLastLossVersion() {
+    return getShardMap().listGroupIds().stream().mapToLong(commitLog::getLossVersion).max().orElse(0);
+  }
+
   synchronized CommitFloor getFloor(int shardId) {
     LogPosition position = commitLog.getPosition(shardId);
     return new CommitFloor(

@@ -24,7 +24,7 @@ public enum DiskOrigin {
   private static final String STAMP_FILE = "stamp";
 
   static DiskOrigin readFrom(Path directory) throws IOException {
-    byte[] recorded = DurableFiles.readFile(directory.resolve(RECORD_FILE)).orElse(null);
+    byte[] recorded = DurableFiles.tryReadFile(directory.resolve(RECORD_FILE)).orElse(null);
     Path stamp = directory.resolve(STAMP_FILE);
     if (recorded == null || Files.notExists(stamp)) {
       return UNKNOWN;

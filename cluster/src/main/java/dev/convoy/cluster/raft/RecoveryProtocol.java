@@ -126,7 +126,8 @@ public final class RecoveryProtocol {
   private boolean lacksEntries(PollResult result, CommitFloor floor) {
     return result.getLastPosition().isBefore(floor.position())
         || (isMetadataGroup() && !isNewGroup(result, floor) && result.hasLostMajority())
-        || (hasRolledBackMajority(result, floor) && !result.areAllVotersRestored());
+        || (hasRolledBackMajority(result, floor)
+            && (!result.areAllVotersRestored() || listAwaitedIds(result, floor).isEmpty()));
   }
 
   /**
@@ -171,11 +172,8 @@ public final class RecoveryProtocol {
 
   private Optional<StartReason> findMetadataReason(PollResult result, CommitFloor floor) {
     // Abandoning a member has started a new era.
-    if (listAwaitedIds(result, floor).isEmpty()) {
-      return Optional.of(
-          hasRolledBackMajority(result, floor)
-              ? new StartReason.AllMembersRestored()
-              : new StartReason.AllMembersAnswered());
+    if (result.listMissingIds().isEmpty() && !hasRolledBackMajority(result, floor)) {
+      return Optional.of(new StartReason.AllMembersAnswered());
     }
     return barrierTerm > 0 && result.coversEveryMajority(barrierTerm)
         ? Optional.of(new StartReason.BarrierRaised(barrierTerm))

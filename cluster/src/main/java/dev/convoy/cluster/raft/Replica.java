@@ -261,7 +261,11 @@ public final class Replica<S extends ReplicatedState> {
         reportCorruption();
         throw new IOException("it is corrupt");
       }
-      return new RaftProtocol.FileChunk(snapshots.readChunk(request));
+      byte[] bytes = snapshots.readChunk(request);
+      return new RaftProtocol.FileChunk(
+          bytes != null
+              ? bytes
+              : getSession().disk().getDamagedSnapshots().readChunk(factory, request));
     } catch (IOException e) {
       throw createSendFailure(request.name(), e);
     }
@@ -418,6 +422,9 @@ public final class Replica<S extends ReplicatedState> {
     if (hasPeers() && (hasFailed || snapshotBytes <= SnapshotScrubber.MAX_STARTUP_BYTES)) {
       corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
     }
+    if (!hasPeers()) {
+      disk.getSnapshots().createMissingFiles(factory::isSegmentFile);
+    }
     CleanShutdown shutdown =
         intactState != null
             ? intactState
@@ -442,6 +449,7 @@ public final class Replica<S extends ReplicatedState> {
     RecoveryDecision.Start start =
         passGate(recovery, recorder, new RecoveryGate(host, groupId, disk, repair));
     if (start != null) {
+      disk.getDamagedSnapshots().releaseSnapshots(start.reason());
       disk.deleteCleanShutdown();
       DiskOrigin.markOriginal(directory);
     }
@@ -481,9 +489,7 @@ public final class Replica<S extends ReplicatedState> {
           host.getSyncRecordFile().recordStart(host.getMembership(), start.replies().keySet());
         }
         Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
-        LOG.atLevel(
-                start.reason() instanceof StartReason.AllMembersRestored ? Level.WARN : Level.INFO)
-            .log(
+        LOG.info(
                 "The replica of {} passed its recovery gate after {} ms: {}{}",
                 RaftHost.getGroupName(groupId),
                 duration.toMillis(),

@@ -43,6 +43,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
   private final Runnable corruptionListener;
   private final VoteFile votes;
   private final RaftLog log;
+  private final DamagedSnapshots damagedSnapshots;
   private final List<DamagedLog> damagedLogs = new CopyOnWriteArrayList<>();
   private volatile boolean hasAttemptedRepair;
   private volatile SnapshotDirectory snapshots;
@@ -52,12 +53,13 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
 
   /**
    * Opens the files. A damaged log is rebuilt as far as its intact records allow. With {@code
-   * hasPeers}, a snapshot whose manifest is corrupt is dropped.
+   * hasPeers}, a snapshot whose manifest is corrupt joins the {@link DamagedSnapshots}.
    */
   ReplicaDisk(Path directory, GroupOptions options, boolean hasPeers, Runnable corruptionListener)
       throws IOException {
     this.corruptionListener = corruptionListener;
     this.snapshotPath = directory.resolve(SNAPSHOT_DIRECTORY);
+    damagedSnapshots = new DamagedSnapshots(directory);
     shutdownFile = directory.resolve("shutdown");
     this.options = options;
     this.hasPeers = hasPeers;
@@ -185,6 +187,10 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     return snapshots;
   }
 
+  DamagedSnapshots getDamagedSnapshots() {
+    return damagedSnapshots;
+  }
+
   long getSnapshotIndex() {
     return snapshotConfiguration.getId().getIndex();
   }
@@ -204,7 +210,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
   /** Returns the record of the last shutdown, and adds the process {@code incarnation} to it. */
   @Nullable CleanShutdown claimCleanShutdown(long incarnation) throws IOException {
     CleanShutdown shutdown =
-        DurableFiles.readFile(shutdownFile)
+        DurableFiles.tryReadFile(shutdownFile)
             .map(bytes -> RecordCodec.decode(bytes, CleanShutdown.class))
             .orElse(null);
     if (shutdown != null) {
@@ -247,6 +253,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
             "the manifest in " + snapshotPath + " is corrupt, and no other replica exists");
       }
       LOG.warn("The manifest in {} is corrupt; fetching the replica from peers", snapshotPath);
+      damagedSnapshots.addSnapshot(snapshots.getCurrentDirectory());
       DurableFiles.deleteDirectory(snapshotPath);
       snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     }

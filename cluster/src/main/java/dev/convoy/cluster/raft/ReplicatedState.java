@@ -29,6 +29,14 @@ public interface ReplicatedState extends AutoCloseable {
 
     /** Returns whether a file that {@link Capture#writeTo} wrote still has its checksum. */
     boolean isFileIntact(Path directory, String name, String checksum);
+
+    /**
+     * Returns whether the file's checksum is a hash of its content, and a state without peers serves
+     * its other data if the file is corrupt.
+     */
+    default boolean isSegmentFile(String name) {
+      return false;
+    }
   }
 
   /** Applies a committed entry and returns the reply. An exception restarts the replica. */

@@ -394,9 +394,10 @@ public final class RunningReplica<S extends ReplicatedState> {
     int groupId = options.getGroupId();
     boolean hasPeers = host.hasPeers(groupId);
     node.setHasPeers(hasPeers);
-    // After a power loss, peers show what a log had committed, and the commit log does for a shard.
+    // After a power loss, the commit log shows what a shard had committed. Only the marker shows
+    // that for the metadata group, whose last batch may be damaged on every disk.
     // See journal/decisions/recovery/torn_writes_and_damaged_commits.md.
-    log.setSyncsMarker(groupId < 0 && !hasPeers);
+    log.setSyncsMarker(groupId < 0);
     // A single replica keeps running, because its next snapshot may make the entry unnecessary.
     if (log.hasReadFailure() && hasPeers) {
       restarter.run();

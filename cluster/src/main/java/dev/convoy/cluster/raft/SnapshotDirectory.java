@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import java.util.function.Predicate;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LogId;
@@ -226,7 +227,11 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
     if (!current.equals(getCurrentDirectory())) {
       return readChunk(request);
     }
-    try (InputStream input = Files.newInputStream(current.resolve(request.name()))) {
+    return readChunk(current, request);
+  }
+
+  static byte[] readChunk(Path snapshotDirectory, RaftProtocol.ReadFile request) throws IOException {
+    try (InputStream input = Files.newInputStream(snapshotDirectory.resolve(request.name()))) {
       input.skipNBytes(request.offset());
       return input.readNBytes(RaftProtocol.FileChunk.MAX_BYTES);
     }
@@ -253,6 +258,20 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
         .filter(file -> !isFileIntact(factory, file.getKey(), file.getValue()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /**
+   * Replaces the missing files that satisfy {@code filter} by empty ones, which the state then loads
+   * as corrupt. No save may run meanwhile.
+   */
+  void createMissingFiles(Predicate<String> filter) throws IOException {
+    for (String name : readChecksums().keySet()) {
+      Path file = getCurrentDirectory().resolve(name);
+      if (filter.test(name) && Files.notExists(file)) {
+        LOG.error("{} is missing, and no other replica exists; creating an empty file", file);
+        Files.createFile(file);
+      }
+    }
   }
 
   /** Discards the snapshot, and keeps its other files for the next copy. Reopen afterwards. */

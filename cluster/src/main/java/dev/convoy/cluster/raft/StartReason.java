@@ -9,9 +9,6 @@ public sealed interface StartReason {
   /** Each promise is known to the member that asked for it. */
   record AllMembersAnswered() implements StartReason {}
 
-  /** Every member's disk is a backup, and no node has later data. The cluster serves the backup. */
-  record AllMembersRestored() implements StartReason {}
-
   /** A running quorum does not count the replica as a voter. */
   record NotAVoter() implements StartReason {}
 

@@ -37,12 +37,12 @@ final class StoredLog {
     this(directory, false);
   }
 
-  /** With {@code skipsUnreadablePages}, a read error in a log file is damage, and is not thrown. */
+  /** With {@code skipsUnreadablePages}, a read error is damage, and is not thrown. */
   StoredLog(Path directory, boolean skipsUnreadablePages) throws IOException {
     this.skipsUnreadablePages = skipsUnreadablePages;
     this.directory = directory;
     fileIndexes = Files.exists(directory) ? LogFile.listFirstIndexes(directory) : List.of();
-    markedPosition = SyncMarker.readPosition(directory);
+    markedPosition = readMarker();
     syncedIndex = markedPosition.index();
     for (int file = 0; file < fileIndexes.size(); file++) {
       scanFile(
@@ -51,17 +51,30 @@ final class StoredLog {
     }
   }
 
+  private LogPosition readMarker() throws IOException {
+    try {
+      return SyncMarker.readPosition(directory);
+    } catch (IOException e) {
+      recordReadError(directory.resolve(SyncMarker.FILE_NAME), e);
+      return LogPosition.START;
+    }
+  }
+
   private byte[] readFile(Path path) throws IOException {
     try {
       return Files.readAllBytes(path);
     } catch (IOException e) {
-      if (!skipsUnreadablePages) {
-        throw e;
-      }
-      LOG.warn("Cannot read {}: {}", path, e.toString());
-      hasReadError = true;
+      recordReadError(path, e);
       return readPages(path);
     }
+  }
+
+  private void recordReadError(Path path, IOException failure) throws IOException {
+    if (!skipsUnreadablePages) {
+      throw failure;
+    }
+    LOG.warn("Cannot read {}: {}", path, failure.toString());
+    hasReadError = true;
   }
 
   /** Returns zeros for unreadable bytes. Throws if {@code path} cannot be opened. */

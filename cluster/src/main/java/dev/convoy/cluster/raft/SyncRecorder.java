@@ -16,8 +16,7 @@ final class SyncRecorder implements SyncListener {
   private final Path tokenFile;
   private volatile long diskToken;
 
-  SyncRecorder(SyncRecordFile file, Path directory, ReplicaDisk disk, DiskOrigin origin)
-      throws IOException {
+  SyncRecorder(SyncRecordFile file, Path directory, ReplicaDisk disk, DiskOrigin origin) {
     this.file = file;
     this.disk = disk;
     this.origin = origin;
@@ -25,8 +24,8 @@ final class SyncRecorder implements SyncListener {
     diskToken = readToken(directory);
   }
 
-  private static long readToken(Path directory) throws IOException {
-    return DurableFiles.readFile(directory.resolve(TOKEN_FILE))
+  private static long readToken(Path directory) {
+    return DurableFiles.tryReadFile(directory.resolve(TOKEN_FILE))
         .map(Longs::fromByteArray)
         .orElse(0L);
   }

@@ -13,7 +13,7 @@ import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica's term and vote. A corrupt file reads as term 0: the recovery gate restores it. */
+/** A replica's term and vote. A corrupt or unreadable file reads as term 0: the recovery gate restores it. */
 final class VoteFile implements RaftMetaStorage {
   private static final Logger LOG = LoggerFactory.getLogger(VoteFile.class);
 
@@ -30,9 +30,9 @@ final class VoteFile implements RaftMetaStorage {
 
   private volatile OptionalLong saveStartNanos = OptionalLong.empty();
 
-  VoteFile(Path file) throws IOException {
+  VoteFile(Path file) {
     this.file = file;
-    Optional<ByteBuffer> content = DurableFiles.readFile(file).map(ByteBuffer::wrap);
+    Optional<ByteBuffer> content = DurableFiles.tryReadFile(file).map(ByteBuffer::wrap);
     if (content.isPresent()) {
       term = content.get().getLong();
       votedNodeId = content.get().getInt();

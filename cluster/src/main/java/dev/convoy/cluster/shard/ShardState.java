@@ -66,6 +66,11 @@ public final class ShardState implements ReplicatedState {
       public boolean isFileIntact(Path directory, String name, String checksum) {
         return Checkpoint.isIntact(directory, new Checkpoint.File(name, checksum));
       }
+
+      @Override
+      public boolean isSegmentFile(String name) {
+        return Checkpoint.isSegmentFile(name);
+      }
     };
   }
 

@@ -26,9 +26,6 @@ final class DiskLosses {
    */
   private final Set<List<Integer>> metadataSets = new HashSet<>();
 
-  /** The nodes that had an old disk when they were abandoned. */
-  private final Set<Integer> oldAbandonedIds = new HashSet<>();
-
   private boolean hasLostMajority;
   private boolean isOldMajorityAllowed;
   private boolean areAllDetectableLossesAllowed;
@@ -76,31 +73,15 @@ final class DiskLosses {
             && Collections.frequency(added.values(), Event.Kind.RESTORE)
                 > world.layout.getOldDiskLimit())
         || metadataSets.stream()
-            .anyMatch(nodeIds -> isUndetectable(nodeIds, revertErasedAbandonments(added, event)))
+            .anyMatch(nodeIds -> isUndetectable(nodeIds, added))
         || listCurrentSets(0).stream()
             .anyMatch(
                 nodeIds -> nodeIds.stream().allMatch(id -> added.get(id) == Event.Kind.ABANDON))) {
       return false;
     }
-    if (event.kind() == Event.Kind.ABANDON && losses.get(event.nodeId()) == Event.Kind.RESTORE) {
-      oldAbandonedIds.add(event.nodeId());
-    }
     losses.putAll(added);
     recordMajorities();
     return true;
-  }
-
-  /** A node returns with its old disk if {@code event} takes the last record of its abandonment. */
-  private Map<Integer, Event.Kind> revertErasedAbandonments(
-      Map<Integer, Event.Kind> kinds, Event event) {
-    Set<Integer> knownRetiredIds = new HashSet<>();
-    Maps.filterKeys(world.disks, nodeId -> nodeId != event.nodeId())
-        .values()
-        .forEach(disk -> knownRetiredIds.addAll(disk.evidence.knowledge().retiredIds()));
-    Map<Integer, Event.Kind> reverted = new TreeMap<>(kinds);
-    Sets.difference(oldAbandonedIds, knownRetiredIds)
-        .forEach(nodeId -> reverted.put(nodeId, Event.Kind.RESTORE));
-    return reverted;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.simulation;
 
+import dev.convoy.testsupport.KnownIssues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
@@ -84,6 +85,17 @@ class RecoverySimulationTest {
   void recoversFromALogThatMissedTwoMoves() {
     Schedule schedule = new Schedule(Layout.THREE_NODES, 23_164, false).keepSyncRecords();
     assertThat(runSchedule("simulation-2", schedule, Schedule::runRandomEvents)).isEmpty();
+  }
+
+  /**
+   * Node 2 is restored on a new machine and abandoned through node 1, whose disk is erased before it
+   * tells a peer. See journal/fixes/recovery/erased_abandonment_N5.md.
+   */
+  @Test
+  void losesWriteAfterOnlyRecordOfAbandonmentIsErased() throws Exception {
+    Schedule schedule = new Schedule(Layout.THREE_NODES, 5_096_708, false).keepSyncRecords();
+    Optional<Finding> finding = runSchedule("N5", schedule, Schedule::runRandomEvents);
+    KnownIssues.expectFailure("N5", () -> assertThat(finding.filter(Finding::isSilentLoss)).isEmpty());
   }
 
   @Test

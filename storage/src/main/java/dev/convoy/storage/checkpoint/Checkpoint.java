@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * pins its segments until it is closed.
  */
 public final class Checkpoint implements AutoCloseable {
+  private static final String SEGMENT_SUFFIX = ".segment";
+
   private static final int ROWS_PER_ENTRY = 64;
 
   private final List<ManifestEntry> leadingEntries = new ArrayList<>();
@@ -136,7 +138,11 @@ public final class Checkpoint implements AutoCloseable {
   }
 
   static String getSegmentFileName(long segmentId) {
-    return segmentId + ".segment";
+    return segmentId + SEGMENT_SUFFIX;
+  }
+
+  public static boolean isSegmentFile(String name) {
+    return name.endsWith(SEGMENT_SUFFIX);
   }
 
   /** Writes and syncs the files into the existing {@code directory}. Segments are hard links. */
