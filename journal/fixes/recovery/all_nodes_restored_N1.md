@@ -10,6 +10,6 @@ Known before as N1, and reproduced by independent test.
 
 The case after a reboot stays open. Every byte that the nodes can read is then that of a cluster which was stopped at the time of the backup, and at most moved to other directories. Only a witness outside the cluster could tell them apart.
 
-**Test.** `RestoredClusterTest`. It replaces `KnownFaultIssueTest.servesAnOlderStateAfterAllDisksAreRestored`, which asserted the loss. `KnownDiskIssueTest` is expected to fail for the case after a reboot.
+**Test.** `RestoredClusterTest`. It replaces `KnownFaultIssueTest.servesAnOlderStateAfterAllDisksAreRestored`, which asserted the loss. `SyncRecordTest.servesABackupOfAllMembersOnlyOnceTheDataNodesHaveAnswered` now also requires the refusal, and accepts the loss. `KnownDiskIssueTest` is expected to fail for the case after a reboot.
 
 **Cost.** Restoring a file backup on the same machines needs one more command, which rebuilds all indexes. So does a second copy of the same directories under the same `--cluster-name`.

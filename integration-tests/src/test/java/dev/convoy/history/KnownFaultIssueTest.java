@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
  * not, make it a regular test, and remove its known issue.
  */
 class KnownFaultIssueTest {
-  private static final String THREE_NODES = "all all all";
   private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

@@ -1,9 +1,8 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.concurrent.CompletionException;
-import com.google.common.base.Stopwatch;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -18,6 +17,7 @@ import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.metadata;
 
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
@@ -11,6 +10,7 @@ import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.cluster.shard.AcceptedLosses;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.List;

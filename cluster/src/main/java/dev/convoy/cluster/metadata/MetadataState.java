@@ -283,7 +283,10 @@ public final class MetadataState implements ReplicatedState {
 
   /** A loss of metadata counts as one of every shard. */
   synchronized long getLastLossVersion() {
-    return getShardMap().listGroupIds().stream().mapToLong(commitLog::getLossVersion).max().orElse(0);
+    return getShardMap().listGroupIds().stream()
+        .mapToLong(commitLog::getLossVersion)
+        .max()
+        .orElse(0);
   }
 
   synchronized CommitFloor getFloor(int shardId) {

@@ -1,13 +1,12 @@
 package dev.convoy.cluster.raft;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +21,9 @@ final class DamagedSnapshots {
 
   private final Path replicaDirectory;
 
-  /** The checksums of the files that were found intact, so that no later chunk reads a whole file. */
+  /**
+   * The checksums of the files that were found intact, so that no later chunk reads a whole file.
+   */
   private final Map<Path, String> verifiedChecksums = new ConcurrentHashMap<>();
 
   DamagedSnapshots(Path replicaDirectory) {

@@ -31,7 +31,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /**
  * The life cycle of this node's replica of one group: open the disk, pass the recovery gate, run.
@@ -490,11 +489,11 @@ public final class Replica<S extends ReplicatedState> {
         }
         Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
         LOG.info(
-                "The replica of {} passed its recovery gate after {} ms: {}{}",
-                RaftHost.getGroupName(groupId),
-                duration.toMillis(),
-                start.reason(),
-                duration.compareTo(SLOW_RECOVERY) > 0 ? "; last failure: " + lastFailure : "");
+            "The replica of {} passed its recovery gate after {} ms: {}{}",
+            RaftHost.getGroupName(groupId),
+            duration.toMillis(),
+            start.reason(),
+            duration.compareTo(SLOW_RECOVERY) > 0 ? "; last failure: " + lastFailure : "");
         return start;
       } catch (IOException | SqlException e) {
         lastFailure = String.valueOf(e.getMessage());

@@ -31,8 +31,8 @@ public interface ReplicatedState extends AutoCloseable {
     boolean isFileIntact(Path directory, String name, String checksum);
 
     /**
-     * Returns whether the file's checksum is a hash of its content, and a state without peers serves
-     * its other data if the file is corrupt.
+     * Returns whether the file's checksum is a hash of its content, and a state without peers
+     * serves its other data if the file is corrupt.
      */
     default boolean isSegmentFile(String name) {
       return false;

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.raft;
 
-import java.util.function.Predicate;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LogId;
@@ -25,6 +24,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -230,7 +230,8 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
     return readChunk(current, request);
   }
 
-  static byte[] readChunk(Path snapshotDirectory, RaftProtocol.ReadFile request) throws IOException {
+  static byte[] readChunk(Path snapshotDirectory, RaftProtocol.ReadFile request)
+      throws IOException {
     try (InputStream input = Files.newInputStream(snapshotDirectory.resolve(request.name()))) {
       input.skipNBytes(request.offset());
       return input.readNBytes(RaftProtocol.FileChunk.MAX_BYTES);
@@ -261,8 +262,8 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
   }
 
   /**
-   * Replaces the missing files that satisfy {@code filter} by empty ones, which the state then loads
-   * as corrupt. No save may run meanwhile.
+   * Replaces the missing files that satisfy {@code filter} by empty ones, which the state then
+   * loads as corrupt. No save may run meanwhile.
    */
   void createMissingFiles(Predicate<String> filter) throws IOException {
     for (String name : readChecksums().keySet()) {

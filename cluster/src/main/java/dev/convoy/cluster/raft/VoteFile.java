@@ -13,7 +13,10 @@ import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica's term and vote. A corrupt or unreadable file reads as term 0: the recovery gate restores it. */
+/**
+ * A replica's term and vote. A corrupt or unreadable file reads as term 0: the recovery gate
+ * restores it.
+ */
 final class VoteFile implements RaftMetaStorage {
   private static final Logger LOG = LoggerFactory.getLogger(VoteFile.class);
 

@@ -29,7 +29,8 @@ final class DamagedDiskTest {
       Accounts accounts = Accounts.create(cluster, "accounts");
       accounts.commitInsert(1, 0, ROW_COUNT);
       long rowCount =
-          accounts.insertUntilLogsAreTruncated(3, accounts.insertUntilLogsAreTruncated(2, ROW_COUNT));
+          accounts.insertUntilLogsAreTruncated(
+              3, accounts.insertUntilLogsAreTruncated(2, ROW_COUNT));
       cluster.stop(2, 3);
       assertThat(cluster.listFiles(2, SNAPSHOT_FILES + "identity"))
           .isNotEmpty()
@@ -93,7 +94,9 @@ final class DamagedDiskTest {
       cluster.stop(3);
       for (int id = 0; id < 10; id++) {
         List<Long> writeCounts =
-            IntStream.of(1, 2).mapToObj(node -> readMarkerField(cluster, node, "writeCount")).toList();
+            IntStream.of(1, 2)
+                .mapToObj(node -> readMarkerField(cluster, node, "writeCount"))
+                .toList();
         accounts.commitInsert(1, id, id + 1);
         for (int nodeId = 1; nodeId <= 2; nodeId++) {
           assertThat(readMarkerField(cluster, nodeId, "syncedWriteCount"))

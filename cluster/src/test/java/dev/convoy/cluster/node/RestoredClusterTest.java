@@ -1,6 +1,5 @@
 package dev.convoy.cluster.node;
 
-import java.time.Duration;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +21,8 @@ final class RestoredClusterTest {
   @ValueSource(ints = {2, 3})
   void servesTheBackupOnlyAfterTheLossIsAccepted(int nodeCount, @TempDir Path directory)
       throws IOException {
-    try (TestCluster cluster = nodeCount == 2 ? startSeparateNodes(directory) : new TestCluster(directory, 3, 2, 3)) {
+    try (TestCluster cluster =
+        nodeCount == 2 ? startSeparateNodes(directory) : new TestCluster(directory, 3, 2, 3)) {
       int[] nodeIds = IntStream.rangeClosed(1, nodeCount).toArray();
       Accounts accounts = rollBackNodes(cluster, nodeIds);
       cluster.start(nodeIds);

@@ -89,7 +89,9 @@ final class SyncRecordTest {
       cluster.start(1);
       waitUntilRefused(cluster, 1, "waiting for the nodes [2]");
       cluster.start(2);
-      cluster.waitUntilUp();
+      waitUntilRefused(cluster, 1, "accept-data-loss");
+      cluster.acceptDataLoss(1);
+      var _ = LossResult.awaitRecovery(cluster);
       assertThat(accounts.read(1)).hasSize(10);
     }
   }

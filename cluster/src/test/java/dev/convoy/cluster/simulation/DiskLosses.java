@@ -1,7 +1,6 @@
 package dev.convoy.cluster.simulation;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Voters;
 import java.util.Collection;
@@ -72,8 +71,7 @@ final class DiskLosses {
     if ((!areAllDetectableLossesAllowed
             && Collections.frequency(added.values(), Event.Kind.RESTORE)
                 > world.layout.getOldDiskLimit())
-        || metadataSets.stream()
-            .anyMatch(nodeIds -> isUndetectable(nodeIds, added))
+        || metadataSets.stream().anyMatch(nodeIds -> isUndetectable(nodeIds, added))
         || listCurrentSets(0).stream()
             .anyMatch(
                 nodeIds -> nodeIds.stream().allMatch(id -> added.get(id) == Event.Kind.ABANDON))) {

@@ -1,10 +1,10 @@
 package dev.convoy.cluster.simulation;
 
-import dev.convoy.testsupport.KnownIssues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
+import dev.convoy.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -88,14 +88,15 @@ class RecoverySimulationTest {
   }
 
   /**
-   * Node 2 is restored on a new machine and abandoned through node 1, whose disk is erased before it
-   * tells a peer. See journal/fixes/recovery/erased_abandonment_N5.md.
+   * Node 2 is restored on a new machine and abandoned through node 1, whose disk is erased before
+   * it tells a peer. See journal/fixes/recovery/erased_abandonment_N5.md.
    */
   @Test
   void losesWriteAfterOnlyRecordOfAbandonmentIsErased() throws Exception {
     Schedule schedule = new Schedule(Layout.THREE_NODES, 5_096_708, false).keepSyncRecords();
     Optional<Finding> finding = runSchedule("N5", schedule, Schedule::runRandomEvents);
-    KnownIssues.expectFailure("N5", () -> assertThat(finding.filter(Finding::isSilentLoss)).isEmpty());
+    KnownIssues.expectFailure(
+        "N5", () -> assertThat(finding.filter(Finding::isSilentLoss)).isEmpty());
   }
 
   @Test
