@@ -41,6 +41,9 @@ public interface TableLocks {
    */
   Optional<SchemaVersions> findSchemaVersions();
 
+  /** Returns the schema of the current statement, and the latest one, at every isolation level. */
+  SchemaVersions readSchemaVersions();
+
   /**
    * Throws 40001 if the snapshot lacks a commit to {@code table}, on which this transaction holds a
    * lock that excludes writers.

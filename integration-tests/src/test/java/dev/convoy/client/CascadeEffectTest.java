@@ -1,5 +1,8 @@
 package dev.convoy.client;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
@@ -91,6 +94,20 @@ final class CascadeEffectTest {
     migrator.execute("CREATE SEQUENCE spare; CREATE TABLE tickets (id serial, price integer)");
     migrator.execute("BEGIN; " + drop);
     writer.assertFails("55P03", attachment);
+  }
+
+  @Test
+  void dropsNoDefaultThatCommitsWhileDropOwnedWaits() throws Exception {
+    migrator.execute("ALTER TABLE rates ALTER id DROP DEFAULT");
+    migrator.execute("BEGIN; ALTER TABLE docks ALTER id SET DEFAULT nextval('shared.numbers')");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<String> drop = executor.submit(() -> writer.assertFails("2BP01", "RESET lock_timeout; DROP OWNED BY keeper"));
+      while (!drop.isDone() && migrator.queryRows("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.sleep(10);
+      }
+      migrator.execute("COMMIT");
+      assertThat(drop.get()).contains("docks");
+    }
   }
 
   @Test

@@ -68,7 +68,7 @@ final class SnapshotCatalogTest {
       quoteCharacter = '"',
       textBlock =
           """
-      ALTER SCHEMA public RENAME TO retired; ALTER SCHEMA staging RENAME TO public | INSERT INTO public.orders VALUES (3)
+      CREATE TABLE staging.parcels (LIKE parcels); ALTER SCHEMA public RENAME TO retired; ALTER SCHEMA staging RENAME TO public | INSERT INTO public.parcels VALUES (3)
       ALTER TABLE parcels SET SCHEMA staging; CREATE TABLE parcels (id integer) | DELETE FROM parcels
       ALTER SCHEMA staging RENAME TO preferred | UPDATE orders SET note = 'late'
       ALTER SCHEMA staging RENAME TO preferred | TRUNCATE orders

@@ -81,6 +81,14 @@ final class StoredTextTest {
   }
 
   @Test
+  void followsTheTypesOfRegtypeLiterals() throws SQLException {
+    client.execute("CREATE DOMAIN price AS integer NOT NULL");
+    client.execute("CREATE VIEW type_names AS SELECT'status'::regtype::text AS first, 'price'::regtype, 'int4'::regtype AS last");
+    client.execute("ALTER TYPE status RENAME TO phase; ALTER DOMAIN price RENAME TO amount");
+    assertThat(client.queryRows("TABLE type_names")).containsExactly("phase|amount|integer");
+  }
+
+  @Test
   void convertsTheCurrentColumnsOfAWholeRow() throws SQLException {
     client.execute(
         "CREATE VIEW documents AS SELECT to_jsonb(l) FROM lanes l (lane_id) WHERE lane_id = 1");
@@ -114,6 +122,10 @@ final class StoredTextTest {
         "ALTER SEQUENCE numbers RENAME TO tickets; CREATE SEQUENCE numbers START 100; SELECT nextval('numbers')");
     assertThat(client.queryRows("INSERT INTO parcels DEFAULT VALUES RETURNING *"))
         .containsExactly("'1|1");
+    client.execute("ALTER TABLE parcels DROP code");
+    client.assertFails("2BP01", "DROP SEQUENCE tickets");
+    client.execute("DROP SEQUENCE tickets CASCADE");
+    assertThat(client.queryRows("INSERT INTO parcels DEFAULT VALUES RETURNING *")).containsExactly("null");
   }
 
   @Test

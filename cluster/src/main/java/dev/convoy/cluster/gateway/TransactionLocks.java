@@ -156,6 +156,11 @@ final class TransactionLocks implements TableLocks {
   }
 
   @Override
+  public SchemaVersions readSchemaVersions() {
+    return new SchemaVersions(context.getCommittedSchema(), gateway.readSchema());
+  }
+
+  @Override
   public void requireLatestRows(TableDescriptor table) {
     if (gateway
             .getMetadataReader()

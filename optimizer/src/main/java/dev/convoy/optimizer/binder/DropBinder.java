@@ -209,19 +209,25 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
   }
 
   /**
-   * Returns the remaining tables and domains that use a type or function among {@code
-   * droppedObjects}.
+   * Returns the remaining tables and domains that use a type or function among {@code droppedObjects}, or call currval or setval for one of them.
    */
   private static List<RelationDescriptor> listAlteredObjects(
       Catalog catalog, List<RelationDescriptor> droppedObjects) {
     Set<Long> droppedIds =
         droppedObjects.stream().map(RelationDescriptor::relationId).collect(Collectors.toSet());
-    return new DependencyGraph(catalog)
-        .findRelations(
-            droppedObjects.stream()
-                .filter(RelationDescriptor.TypeOrFunction.class::isInstance)
-                .flatMap(object -> catalog.listDependentIds(object.relationId()).stream())
-                .filter(id -> !droppedIds.contains(id))
+    Stream<Long> userIds =
+        droppedObjects.stream()
+            .filter(RelationDescriptor.TypeOrFunction.class::isInstance)
+            .flatMap(object -> catalog.listDependentIds(object.relationId()).stream());
+    List<RelationDescriptor> sequences =
+        droppedObjects.stream().filter(RelationDescriptor.Sequence.class::isInstance).toList();
+    Stream<Long> readerIds =
+        (sequences.isEmpty() ? Stream.<TableDescriptor>of() : catalog.getTables().stream())
+            .filter(table -> table.columns().stream().anyMatch(column -> SequenceReferences.readsSequence(column, sequences)))
+            .flatMap(table -> catalog.findRelation(table.schema(), table.name()).stream())
+            .map(RelationDescriptor::relationId);
+    return new DependencyGraph(catalog).findRelations(Stream.concat(userIds, readerIds)
+.filter(id -> !droppedIds.contains(id))
                 .distinct()
                 .toList());
   }

@@ -63,6 +63,10 @@ final class TextNormalizer {
   private final NavigableMap<Term.StringLiteral, SqlType> literalTypes =
       new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
 
+  /** The user's type that each regtype literal denotes. */
+  private final NavigableMap<Term.StringLiteral, RelationDescriptor> namedTypes =
+      new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
+
   private boolean isRecording;
   private boolean isStoredText;
   private @Nullable ViewDescriptor boundBody;
@@ -97,6 +101,13 @@ final class TextNormalizer {
             edits.add(
                 new NameQualifier.Edit(
                     literal.start(), literal.end(), formatLiteral(literal, value, edits))));
+    Maps.filterKeys(namedTypes, literal -> sql.startsWith("::", sql.offsetByCodePoints(0, literal.end())))
+        .forEach(
+            (literal, type) ->
+                edits.add(
+                    new NameQualifier.Edit(
+                        literal.start(), literal.end(), " pg_typeof(NULL::" + ObjectReferences.Name.of(type).toSql() + ")")));
+    namedTypes.clear();
     replacements.clear();
     literalTypes.clear();
     repetitions.clear();
@@ -256,6 +267,13 @@ final class TextNormalizer {
     if (isRecording) {
       names.addType(
           written, ObjectReferences.Name.of(type).toSql() + (written.isArray() ? "[]" : ""));
+    }
+  }
+
+  /** Gives a regtype literal of a user's type a spelling that follows a rename. */
+  void recordTypeLiteral(Term.StringLiteral literal, Supplier<Optional<RelationDescriptor.TypeOrFunction>> typeFinder) {
+    if (isRecording && literal.start() < literal.end()) {
+      typeFinder.get().ifPresent(type -> namedTypes.put(literal, type));
     }
   }
 

@@ -35,6 +35,13 @@ record UserTypes(BindingContext context) {
         .flatMap(schema -> findType(schema, name.name()));
   }
 
+  /** Returns the enum or domain that the regtype literal {@code text} denotes. */
+  Optional<RelationDescriptor.TypeOrFunction> findNamedType(String text) {
+    return StoredViews.tryBinding(() -> QualifiedName.parse(text))
+        .filter(name -> name.schema() != null || !TypeResolver.isBuiltIn(new TypeName(name.name())))
+        .flatMap(this::findType);
+  }
+
   private Optional<RelationDescriptor.TypeOrFunction> findType(String schema, String name) {
     return context
         .catalog

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import java.util.regex.Pattern;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -27,6 +28,30 @@ record ViewNames(Catalog catalog, ViewDescriptor view) {
 
   /** Returns nothing for a name that is not bound by id, such as that of a system relation. */
   Optional<RelationReference> findReference(QualifiedName name) {
+    return findVisibleReference(name).or(() -> findHiddenReference(name));
+  }
+
+  /**
+   * A later release may have added a system relation with the name of a user's relation. If the view
+   * has that reference neither by a qualified name nor through another view, {@code name} has made it.
+   */
+  private Optional<RelationReference> findHiddenReference(QualifiedName name) {
+    return findSchema(name, schema -> view.findReference(schema, name.name()).isPresent())
+        .flatMap(schema -> view.findReference(schema, name.name()))
+        .filter(
+            reference ->
+                !Pattern.compile(
+                            "(?i)%s\"?\\s*\\.\\s*\"?%s"
+                                .formatted(Pattern.quote(reference.schema()), Pattern.quote(reference.name())))
+                        .matcher(view.querySql())
+                        .find()
+                    && view.references().stream()
+                        .flatMap(other -> catalog.findRelation(other.relationId()).stream())
+                        .filter(RelationDescriptor.View.class::isInstance)
+                        .noneMatch(other -> other.listDependencyIds().contains(reference.relationId())));
+  }
+
+  private Optional<RelationReference> findVisibleReference(QualifiedName name) {
     return findSchema(
             name,
             schema ->

@@ -25,6 +25,8 @@ public final class SequenceReferences {
 
   private static final Pattern LITERAL = Pattern.compile("(?:'[^']*+')++(?:::regclass)?");
 
+  private static final Pattern READING_FUNCTION = Pattern.compile("(?i)currval|setval");
+
   private SequenceReferences() {}
 
   public static String formatLiteral(String name) {
@@ -42,6 +44,14 @@ public final class SequenceReferences {
   /** Returns the first argument of currval and setval, as a stored default spells it. */
   public static String formatArgument(RelationDescriptor sequence) {
     return formatLiteral(ObjectKeys.formatName(sequence.schema(), sequence.name())) + "::regclass";
+  }
+
+  /** Returns whether the default of {@code column} passes one of {@code objects} to currval or setval. */
+  public static boolean readsSequence(ColumnDescriptor column, List<RelationDescriptor> objects) {
+    String sql = column.defaultSql();
+    return sql != null
+        && READING_FUNCTION.matcher(sql).find()
+        && objects.stream().anyMatch(object -> sql.contains(formatArgument(object)));
   }
 
   /** Replaces each result of {@link #formatArgument} that is a key of {@code replacements}. */

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.optimizer.binder.StatementEffects;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.ColumnGrant;
@@ -208,6 +209,9 @@ record PrivilegeWriter(
     new DamageChecker(context.snapshot().getContents()).checkChanges(bound);
     new SubscribedTableGuard(context).checkChanges(bound);
     acquireLocks(RequiredLocks.createEffectLocks(context, bound));
+    OutdatedWriteChecker.requireSameAttachments(
+        context.transaction().getLocks().readSchemaVersions(),
+        StatementEffects.of(context.getCatalog(), bound).listRedefinedObjects());
     var _ = new ObjectWriter(context).dropObjects(bound);
   }
 
