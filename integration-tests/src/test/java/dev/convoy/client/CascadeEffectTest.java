@@ -1,13 +1,13 @@
 package dev.convoy.client;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -101,8 +101,11 @@ final class CascadeEffectTest {
     migrator.execute("ALTER TABLE rates ALTER id DROP DEFAULT");
     migrator.execute("BEGIN; ALTER TABLE docks ALTER id SET DEFAULT nextval('shared.numbers')");
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<String> drop = executor.submit(() -> writer.assertFails("2BP01", "RESET lock_timeout; DROP OWNED BY keeper"));
-      while (!drop.isDone() && migrator.queryRows("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+      Future<String> drop =
+          executor.submit(
+              () -> writer.assertFails("2BP01", "RESET lock_timeout; DROP OWNED BY keeper"));
+      while (!drop.isDone()
+          && migrator.queryRows("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
         Thread.sleep(10);
       }
       migrator.execute("COMMIT");

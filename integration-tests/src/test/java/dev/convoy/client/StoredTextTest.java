@@ -83,7 +83,8 @@ final class StoredTextTest {
   @Test
   void followsTheTypesOfRegtypeLiterals() throws SQLException {
     client.execute("CREATE DOMAIN price AS integer NOT NULL");
-    client.execute("CREATE VIEW type_names AS SELECT'status'::regtype::text AS first, 'price'::regtype, 'int4'::regtype AS last");
+    client.execute(
+        "CREATE VIEW type_names AS SELECT'status'::regtype::text AS first, 'price'::regtype, 'int4'::regtype AS last");
     client.execute("ALTER TYPE status RENAME TO phase; ALTER DOMAIN price RENAME TO amount");
     assertThat(client.queryRows("TABLE type_names")).containsExactly("phase|amount|integer");
   }
@@ -125,7 +126,8 @@ final class StoredTextTest {
     client.execute("ALTER TABLE parcels DROP code");
     client.assertFails("2BP01", "DROP SEQUENCE tickets");
     client.execute("DROP SEQUENCE tickets CASCADE");
-    assertThat(client.queryRows("INSERT INTO parcels DEFAULT VALUES RETURNING *")).containsExactly("null");
+    assertThat(client.queryRows("INSERT INTO parcels DEFAULT VALUES RETURNING *"))
+        .containsExactly("null");
   }
 
   @Test

@@ -46,7 +46,9 @@ record CascadeBinder(BindingContext context, List<RelationDescriptor> droppedObj
       if (droppedObjects.stream()
           .anyMatch(dropped -> Objects.equals(column.findUserTypeId(), dropped.relationId()))) {
         changes.add(new TableChange.DropColumn(column.name(), false, true));
-      } else if (namesDroppedObject(column.defaultSql()) || SequenceReferences.readsSequence(column, droppedObjects) || droppedObjects.stream()
+      } else if (namesDroppedObject(column.defaultSql())
+          || SequenceReferences.readsSequence(column, droppedObjects)
+          || droppedObjects.stream()
               .anyMatch(dropped -> SequenceReferences.usesSequence(column, dropped))) {
         changes.add(new TableChange.SetDefault(column.name(), null));
       }

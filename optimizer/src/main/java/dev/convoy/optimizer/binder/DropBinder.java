@@ -209,7 +209,8 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
   }
 
   /**
-   * Returns the remaining tables and domains that use a type or function among {@code droppedObjects}, or call currval or setval for one of them.
+   * Returns the remaining tables and domains that use a type or function among {@code
+   * droppedObjects}, or call currval or setval for one of them.
    */
   private static List<RelationDescriptor> listAlteredObjects(
       Catalog catalog, List<RelationDescriptor> droppedObjects) {
@@ -223,11 +224,16 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
         droppedObjects.stream().filter(RelationDescriptor.Sequence.class::isInstance).toList();
     Stream<Long> readerIds =
         (sequences.isEmpty() ? Stream.<TableDescriptor>of() : catalog.getTables().stream())
-            .filter(table -> table.columns().stream().anyMatch(column -> SequenceReferences.readsSequence(column, sequences)))
+            .filter(
+                table ->
+                    table.columns().stream()
+                        .anyMatch(column -> SequenceReferences.readsSequence(column, sequences)))
             .flatMap(table -> catalog.findRelation(table.schema(), table.name()).stream())
             .map(RelationDescriptor::relationId);
-    return new DependencyGraph(catalog).findRelations(Stream.concat(userIds, readerIds)
-.filter(id -> !droppedIds.contains(id))
+    return new DependencyGraph(catalog)
+        .findRelations(
+            Stream.concat(userIds, readerIds)
+                .filter(id -> !droppedIds.contains(id))
                 .distinct()
                 .toList());
   }

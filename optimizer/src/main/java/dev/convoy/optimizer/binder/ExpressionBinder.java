@@ -282,7 +282,8 @@ final class ExpressionBinder {
 
     UserTypes types = new UserTypes(context);
     ColumnDescriptor declaration = types.resolveType(typeName);
-    if (operand instanceof Term.StringLiteral literal && declaration.type().equals(SqlType.REGTYPE)) {
+    if (operand instanceof Term.StringLiteral literal
+        && declaration.type().equals(SqlType.REGTYPE)) {
       context.textNormalizer.recordTypeLiteral(literal, () -> types.findNamedType(literal.value()));
     }
     Expression value = types.addChecks(bindBaseCast(operand, declaration.type()), declaration);

@@ -101,12 +101,15 @@ final class TextNormalizer {
             edits.add(
                 new NameQualifier.Edit(
                     literal.start(), literal.end(), formatLiteral(literal, value, edits))));
-    Maps.filterKeys(namedTypes, literal -> sql.startsWith("::", sql.offsetByCodePoints(0, literal.end())))
+    Maps.filterKeys(
+            namedTypes, literal -> sql.startsWith("::", sql.offsetByCodePoints(0, literal.end())))
         .forEach(
             (literal, type) ->
                 edits.add(
                     new NameQualifier.Edit(
-                        literal.start(), literal.end(), " pg_typeof(NULL::" + ObjectReferences.Name.of(type).toSql() + ")")));
+                        literal.start(),
+                        literal.end(),
+                        " pg_typeof(NULL::" + ObjectReferences.Name.of(type).toSql() + ")")));
     namedTypes.clear();
     replacements.clear();
     literalTypes.clear();
@@ -271,7 +274,9 @@ final class TextNormalizer {
   }
 
   /** Gives a regtype literal of a user's type a spelling that follows a rename. */
-  void recordTypeLiteral(Term.StringLiteral literal, Supplier<Optional<RelationDescriptor.TypeOrFunction>> typeFinder) {
+  void recordTypeLiteral(
+      Term.StringLiteral literal,
+      Supplier<Optional<RelationDescriptor.TypeOrFunction>> typeFinder) {
     if (isRecording && literal.start() < literal.end()) {
       typeFinder.get().ifPresent(type -> namedTypes.put(literal, type));
     }

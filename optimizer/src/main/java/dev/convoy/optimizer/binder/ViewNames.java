@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import java.util.regex.Pattern;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,8 +32,9 @@ record ViewNames(Catalog catalog, ViewDescriptor view) {
   }
 
   /**
-   * A later release may have added a system relation with the name of a user's relation. If the view
-   * has that reference neither by a qualified name nor through another view, {@code name} has made it.
+   * A later release may have added a system relation with the name of a user's relation. If the
+   * view has that reference neither by a qualified name nor through another view, {@code name} has
+   * made it.
    */
   private Optional<RelationReference> findHiddenReference(QualifiedName name) {
     return findSchema(name, schema -> view.findReference(schema, name.name()).isPresent())
@@ -42,13 +43,16 @@ record ViewNames(Catalog catalog, ViewDescriptor view) {
             reference ->
                 !Pattern.compile(
                             "(?i)%s\"?\\s*\\.\\s*\"?%s"
-                                .formatted(Pattern.quote(reference.schema()), Pattern.quote(reference.name())))
+                                .formatted(
+                                    Pattern.quote(reference.schema()),
+                                    Pattern.quote(reference.name())))
                         .matcher(view.querySql())
                         .find()
                     && view.references().stream()
                         .flatMap(other -> catalog.findRelation(other.relationId()).stream())
                         .filter(RelationDescriptor.View.class::isInstance)
-                        .noneMatch(other -> other.listDependencyIds().contains(reference.relationId())));
+                        .noneMatch(
+                            other -> other.listDependencyIds().contains(reference.relationId())));
   }
 
   private Optional<RelationReference> findVisibleReference(QualifiedName name) {

@@ -1,40 +1,55 @@
 package dev.convoy.optimizer.binder;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
-import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
-import dev.convoy.types.SqlType;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.convoy.types.SqlType;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A view keeps reading a user's table whose name a later release has given to a system relation. */
+/**
+ * A view keeps reading a user's table whose name a later release has given to a system relation.
+ */
 final class ViewNamesTest {
   private static final RelationDescriptor.Table USER_TABLE =
       new RelationDescriptor.Table(
           7,
           new TableDescriptor(
-              7, "public", "pg_locks", List.of(new ColumnDescriptor("pid", SqlType.INTEGER, true, null)),
-              TableDistribution.SHARDED, 0, List.of(), List.of()),
+              7,
+              "public",
+              "pg_locks",
+              List.of(new ColumnDescriptor("pid", SqlType.INTEGER, true, null)),
+              TableDistribution.SHARDED,
+              0,
+              List.of(),
+              List.of()),
           List.of());
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       SELECT pid FROM pg_locks | public
       SELECT 1 FROM pg_locks, PUBLIC . pg_locks AS own | pg_catalog
       """)
   void resolvesTheNameThatMadeAReference(String querySql, String expectedSchema) {
     ViewDescriptor view =
-        new ViewDescriptor("public", "held_locks", List.of("pid"), querySql).withReferences(List.of(RelationReference.of(USER_TABLE)));
-    assertThat(new ViewNames(new UpgradedCatalog(), view).resolveName(new QualifiedName(null, "pg_locks")))
+        new ViewDescriptor("public", "held_locks", List.of("pid"), querySql)
+            .withReferences(List.of(RelationReference.of(USER_TABLE)));
+    assertThat(
+            new ViewNames(new UpgradedCatalog(), view)
+                .resolveName(new QualifiedName(null, "pg_locks")))
         .contains(new QualifiedName(expectedSchema, "pg_locks"));
   }
 

@@ -46,7 +46,10 @@ public final class SequenceReferences {
     return formatLiteral(ObjectKeys.formatName(sequence.schema(), sequence.name())) + "::regclass";
   }
 
-  /** Returns whether the default of {@code column} passes one of {@code objects} to currval or setval. */
+  /**
+   * Returns whether the default of {@code column} passes one of {@code objects} to currval or
+   * setval.
+   */
   public static boolean readsSequence(ColumnDescriptor column, List<RelationDescriptor> objects) {
     String sql = column.defaultSql();
     return sql != null

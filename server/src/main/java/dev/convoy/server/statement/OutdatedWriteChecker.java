@@ -137,8 +137,7 @@ public record OutdatedWriteChecker(
    * A schema change handles only the indexes, sequences and users that {@code objects} have in its
    * snapshot.
    */
-  static void requireSameAttachments(
-      SchemaVersions versions, List<RelationDescriptor> objects) {
+  static void requireSameAttachments(SchemaVersions versions, List<RelationDescriptor> objects) {
     List<Long> relationIds = objects.stream().map(RelationDescriptor::relationId).toList();
     Set<Map.Entry<Long, String>> added =
         Sets.difference(

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.optimizer.binder.StatementEffects;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.ColumnGrant;
@@ -10,6 +9,7 @@ import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.DropBinder;
 import dev.convoy.optimizer.binder.SearchPath;
+import dev.convoy.optimizer.binder.StatementEffects;
 import dev.convoy.parser.syntax.GrantTarget;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
