@@ -10,4 +10,4 @@ Each `SqlType` of an enum has its definition. The copies exhausted heaps ([stres
 
 Some results of log entries depend on the size or the hash of an encoding. These use `RecordCodec.writeExpanded`, which streams the bytes of 0.3.0.
 
-What remains is one copy for each message, each scan of a plan, each logged write and each table of a shard's manifest, and one for each older definition with which a column history began.
+What remains is one copy for each message, each scan of a plan, each logged write and each table of a shard's manifest, and one for each older definition with which a column history began. A gateway limits the last kind to 16 MiB (`ExtremeInputTest`).

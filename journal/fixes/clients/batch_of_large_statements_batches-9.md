@@ -8,6 +8,6 @@ Found by independent test, batches-9.
 
 **Fix.** `WriteSetBinder` counts its expressions and constants. `WriteSetRunner` reserves that while the set runs, and ends a set at a sixteenth of the pool; a refused reservation splits it. `ValuesOperator` evaluates 8 MiB at a time, `WriteOutcome` creates vectors for statements with rows, and the lookahead reserves for its parser.
 
-**Test.** `ExtremeInputTest.runsBatchOfStatementsThatExpand`.
+**Test.** `ExtremeInputTest.runsBatchOfStatementsWithManyRows` and `runsBatchOfStatementsWithWideResults`.
 
 **Cost.** Batches of large statements run in more sets. Not measured.

@@ -61,6 +61,21 @@ final class ExtremeInputTest {
   }
 
   @Test
+  void limitsVersionsOfEnumThatColumnHistoriesKeep() throws SQLException {
+    client.execute("CREATE TYPE part_code AS ENUM (" + joinItems(9000, "'%063d'"::formatted) + ")");
+    client.execute("CREATE TABLE parts (id integer)");
+    IntFunction<String> migration =
+        "ALTER TYPE part_code ADD VALUE 'v%1$d'; ALTER TABLE parts ADD code%1$d part_code"
+            ::formatted;
+    // Each version counts 639 kB.
+    for (int version = 0; version < 26; version++) {
+      client.execute(migration.apply(version));
+    }
+    client.assertFails("54000", migration.apply(26));
+    client.execute("ALTER TABLE parts ADD name text; DROP TABLE parts");
+  }
+
+  @Test
   void limitsDepthOfNewDocumentsLikeThatOfInput() throws SQLException {
     client.execute("CREATE TABLE trees (body jsonb)");
     client.execute(
@@ -127,14 +142,20 @@ final class ExtremeInputTest {
         .isEqualTo("999");
   }
 
+  /** The driver sends about 250 statements before each Sync, so each must be large. */
   @Test
-  void runsBatchOfStatementsThatExpand() throws SQLException {
-    client.execute("CREATE TABLE grid (x integer, y integer); CREATE TABLE pages (body text)");
+  void runsBatchOfStatementsWithManyRows() throws SQLException {
+    client.execute("CREATE TABLE grid (x integer, y integer)");
     executeBatch(
-        "INSERT INTO grid VALUES (?, 0), " + joinItems(1500, "(0, %d)"::formatted), 1, 3000);
-    assertThat(client.queryValue("SELECT count(*) FROM grid")).isEqualTo("4503000");
-    executeBatch("INSERT INTO pages VALUES (repeat('p', ?))", 400_000, 1500);
-    assertThat(client.queryValue("SELECT count(*) FROM pages")).isEqualTo("1500");
+        "INSERT INTO grid VALUES (?, 0), " + joinItems(25_000, "(0, %d)"::formatted), 1, 250);
+    assertThat(client.queryValue("SELECT count(*) FROM grid")).isEqualTo("6250250");
+  }
+
+  @Test
+  void runsBatchOfStatementsWithWideResults() throws SQLException {
+    client.execute("CREATE TABLE pages (body text)");
+    executeBatch("INSERT INTO pages VALUES (repeat('p', ?))", 2_500_000, 250);
+    assertThat(client.queryValue("SELECT count(*) FROM pages")).isEqualTo("250");
   }
 
   private void executeBatch(String sql, int parameter, int statementCount) throws SQLException {

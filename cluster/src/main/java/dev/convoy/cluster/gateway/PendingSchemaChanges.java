@@ -59,6 +59,7 @@ final class PendingSchemaChanges {
     }
     boolean addsDefinitions = size.addChange(change).definitionBytes() > size.definitionBytes();
     CatalogContents changed = applyToSnapshot(committed).applyChanges(List.of(change));
+    CatalogLimit.checkEnumVersions(change, changed);
     if (addsDefinitions) {
       CatalogLimit.requireSize(committed, changed, maxCatalogBytes);
     }

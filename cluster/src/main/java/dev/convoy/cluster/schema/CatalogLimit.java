@@ -6,11 +6,15 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,7 @@ public final class CatalogLimit {
   private static final long MAX_BYTES = 16 << 20;
   private static final long MAX_TRANSACTION_BYTES = 4 * MAX_BYTES;
   private static final long MAX_SNAPSHOT_BYTES = 36 << 20;
+  private static final long MAX_ENUM_VERSION_BYTES = MAX_BYTES;
   private static final int BYTES_PER_STRING = 8;
 
   /** A node holds several copies of the catalog while it encodes a snapshot or a message. */
@@ -106,6 +111,37 @@ public final class CatalogLimit {
           "the definitions of all tables, views, indexes and comments would take %d bytes, above the limit of %d MiB; drop some, or keep long lists of values in a table"
               .formatted(byteCount, maxBytes >> 20));
     }
+  }
+
+  /**
+   * Throws 54000 if {@code change}, which has led to {@code changed}, makes the column histories
+   * keep too many versions of enums. Only a gateway checks this.
+   */
+  public static void checkEnumVersions(SchemaChange change, CatalogContents changed) {
+    if (!(change instanceof SchemaChange.AlterTable(var previous, var table))
+        || listHistoryEnums(previous).containsAll(listHistoryEnums(table))) {
+      return;
+    }
+    long byteCount =
+        changed.listTables().stream()
+            .flatMap(other -> listHistoryEnums(other).stream())
+            .distinct()
+            .flatMap(type -> type.labels().stream())
+            .mapToLong(CatalogLimit::measureText)
+            .sum();
+    if (byteCount > MAX_ENUM_VERSION_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the labels that enums had when columns of their tables were added or dropped would take %d bytes with table \"%s\", above the limit of %d MiB; replace some of those tables by copies"
+              .formatted(byteCount, table.name(), MAX_ENUM_VERSION_BYTES >> 20));
+    }
+  }
+
+  private static Set<EnumType> listHistoryEnums(TableDescriptor table) {
+    return Stream.ofNullable(table.history())
+        .flatMap(history -> history.types().stream())
+        .flatMap(type -> Stream.ofNullable(type.getScalarType().enumType()))
+        .collect(Collectors.toSet());
   }
 
   private static long measureChange(SchemaChange change) {

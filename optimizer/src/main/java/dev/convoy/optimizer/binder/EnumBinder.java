@@ -19,7 +19,7 @@ import java.util.Set;
 
 /** Binds CREATE TYPE and ALTER TYPE. */
 record EnumBinder(BindingContext context) {
-  /** Each column and plan has a copy of the labels. */
+  /** Each plan and each logged write has a copy of the labels. */
   private static final int MAX_LABEL_COUNT = 10_000;
 
   BoundStatement bindCreation(Statement.CreateEnum create) {
