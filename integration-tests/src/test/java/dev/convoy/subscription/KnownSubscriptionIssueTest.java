@@ -7,12 +7,14 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class KnownSubscriptionIssueTest {
   private static TestCluster cluster;
@@ -46,6 +48,28 @@ class KnownSubscriptionIssueTest {
     SourceServer.assertSameRows(source, convoy, "links");
     List<String> links = convoy.queryRows("TABLE links");
     KnownIssues.expectFailure("leads-6", () -> assertThat(links).containsExactly("public.renamed"));
+  }
+
+  @Test
+  void waitsForCommitOfRestoredSource(@TempDir Path directory) throws Exception {
+    try (ReferenceServer restored = SourceServer.start(15)) {
+      SourceServer.restartAfterScript(restored, "cp -a \"$1\" \"$2/data\"", directory);
+      try (SqlClient client = new SqlClient(restored.connect())) {
+        client.execute(
+            "CREATE TABLE lost AS SELECT generate_series(1, 50000) AS id; CREATE PUBLICATION lost FOR TABLE lost");
+        convoy.execute(SourceServer.formatCreate("lost", restored));
+        SourceServer.assertSameRows(client, convoy, "lost");
+      }
+      convoy.execute("ALTER SUBSCRIPTION lost DISABLE");
+      SourceServer.restartAfterScript(
+          restored, "find \"$1\" -mindepth 1 -delete && cp -aT \"$2/data\" \"$1\"", directory);
+      try (SqlClient client = new SqlClient(restored.connect())) {
+        String lsn = client.queryValue("SELECT pg_logical_emit_message(true, 'convoy', '')");
+        KnownIssues.expectFailure(
+            "wire-10",
+            () -> convoy.assertFails("55000", "WAIT FOR SUBSCRIPTION lost LSN '" + lsn + "'"));
+      }
+    }
   }
 
   /** Local locks stop the subscriber in the first transaction, and then in the second. */

@@ -280,6 +280,95 @@ class SourceChangeTest {
   }
 
   @Test
+  void copiesByteOrderMarkAndEmptyText() throws SQLException {
+    changeSource(
+        "CREATE TABLE t (v text); INSERT INTO t VALUES (chr(65279) || 'a'), (''); CREATE TABLE u (v text)");
+    createSubscription("");
+    assertSameRows("TABLE t", "TABLE u");
+  }
+
+  @Test
+  void refusesEncodingWithOtherOrder() throws SQLException {
+    changeSource("CREATE DATABASE $name TEMPLATE template0 ENCODING 'WIN1252'");
+    assertThat(
+            convoy.assertFails(
+                "0A000", SourceServer.formatCreate(name, server).replace("=postgres", "=" + name)))
+        .contains("WIN1252", "byte_order_text");
+  }
+
+  @Test
+  void followsLabelsOfLocallyRenamedEnum() throws SQLException {
+    changeSource(ENUM_TABLE);
+    createSubscription("");
+    convoy.execute("ALTER TYPE e RENAME TO own");
+    changeSource(
+        "ALTER TYPE e RENAME VALUE 'a' TO 'x'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'x' TO 'b'");
+    assertSameRows("SELECT v, enum_range(v) FROM t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ALTER TABLE t RENAME id TO other", "ALTER TYPE e RENAME VALUE 'a' TO 'b'"})
+  void refusesChangeWithOlderSnapshot(String sql) throws SQLException {
+    String definitions = "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (id int, v e)";
+    changeSource(definitions);
+    convoy.execute("CREATE SCHEMA " + name + "; " + definitions);
+    try (SqlClient client = openConvoy()) {
+      client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      convoy.execute(SourceServer.formatCreate(name, server) + " WITH (enabled = false)");
+      client.assertFails("55000", sql);
+    }
+  }
+
+  @Test
+  void waitsForOpenChangeOfEnum() throws Exception {
+    changeSource(ENUM_TABLE);
+    convoy.execute("CREATE SCHEMA " + name + "; CREATE TYPE e AS ENUM ('a', 'b', 'c')");
+    try (SqlClient client = openConvoy()) {
+      client.execute("BEGIN; ALTER TYPE e RENAME VALUE 'b' TO 'x'");
+      Future<?> creation =
+          executor.submit(() -> convoy.execute(SourceServer.formatCreate(name, server)));
+      try (SqlClient observer = openConvoy()) {
+        SourceServer.waitForLockRequest(observer);
+      }
+      client.execute("COMMIT");
+      creation.get();
+    }
+    assertSameRows("TABLE t");
+  }
+
+  @Test
+  void reportsCancellationOnlyWithoutEffect() throws SQLException {
+    changeSource("CREATE TABLE t (id int)");
+    String create = SourceServer.formatCreate(name, server) + " WITH (enabled = false)";
+    // The timeouts pass through all steps of the statement.
+    for (int timeoutMillis = 1;
+        isCancelled(create, timeoutMillis);
+        timeoutMillis += 1 + timeoutMillis / 20) {
+      assertThat(convoy.queryRows("TABLE convoy.subscriptions")).isEmpty();
+      assertThat(source.queryRows("SELECT 1 FROM pg_replication_slots WHERE NOT temporary"))
+          .isEmpty();
+    }
+    for (int timeoutMillis = 1; timeoutMillis < 20; timeoutMillis++) {
+      convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+      boolean isCancelled = isCancelled("ALTER SUBSCRIPTION " + name + " DISABLE", timeoutMillis);
+      assertThat(convoy.queryValue("SELECT state <> 'disabled' FROM convoy.subscriptions"))
+          .isEqualTo(isCancelled ? "t" : "f");
+    }
+  }
+
+  private boolean isCancelled(String sql, int timeoutMillis) throws SQLException {
+    try (SqlClient client = openConvoy()) {
+      client.execute("SET statement_timeout = " + timeoutMillis);
+      client.execute(sql);
+      return false;
+    } catch (SQLException failure) {
+      assertThat(failure.getSQLState()).as(failure.getMessage()).isEqualTo("57014");
+      return true;
+    }
+  }
+
+  @Test
   void listsNewTableAsIgnored() throws Exception {
     changeSource("CREATE TABLE t (id int)");
     createSubscription("");

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 
 /** A PostgreSQL server with logical replication. */
 public final class SourceServer {
@@ -49,6 +52,17 @@ public final class SourceServer {
           .as(query)
           .isEqualTo(source.queryRows(query).stream().sorted().toList());
     }
+  }
+
+  /** Runs {@code script} on the data directory and {@code directory} while the server is down. */
+  static void restartAfterScript(ReferenceServer server, String script, Path directory) {
+    server.kill();
+    CommandResult.run(
+            Map.of(),
+            List.of(
+                "sh", "-c", script, "sh", server.getDirectory().toString(), directory.toString()))
+        .getCheckedOutput();
+    server.start();
   }
 
   /** Waits until a session waits for a lock. */

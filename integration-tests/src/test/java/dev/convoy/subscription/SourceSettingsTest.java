@@ -7,6 +7,7 @@ import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -16,9 +17,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Timeouts, locks, crashes and wide rows of a source. Each test has a new PostgreSQL 18. */
+/**
+ * Timeouts, locks, crashes, restores and wide rows of a source. Each test has a new PostgreSQL 18.
+ */
 class SourceSettingsTest {
+  private static final String RESTORE_IMAGE =
+      "find \"$1\" -mindepth 1 -delete && cp -aT \"$2/data\" \"$1\"";
   private static TestCluster cluster;
 
   private ReferenceServer server;
@@ -112,6 +120,73 @@ class SourceSettingsTest {
     source = new SqlClient(server.connect());
     source.execute("ALTER TABLE t ADD IF NOT EXISTS n int DEFAULT 2");
     assertSameRows("TABLE t");
+  }
+
+  @Test
+  void copiesPartitionWithNewExpression() throws SQLException {
+    source.execute(
+        """
+        DROP TABLE u; CREATE TABLE u (id int, twice int GENERATED ALWAYS AS (id * 2) STORED) PARTITION BY LIST (id);
+        CREATE TABLE leaf PARTITION OF u DEFAULT; INSERT INTO u VALUES (1);
+        ALTER PUBLICATION feed ADD TABLE u, leaf; ALTER PUBLICATION feed SET (publish_generated_columns = stored)
+        """);
+    createSubscription();
+    source.execute("ALTER TABLE leaf ALTER twice SET EXPRESSION AS (id * 3)");
+    assertSameRows("TABLE u");
+  }
+
+  /** The new slot starts between the lost commit and the applied LSN. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsNewSlotOnOtherLog(boolean isPromoted, @TempDir Path directory) throws Exception {
+    saveImage(directory);
+    source.execute("INSERT INTO t VALUES (1)");
+    source.execute("CREATE TABLE padding AS SELECT generate_series(1, 100000)");
+    assertSameRows("TABLE t");
+    restartSource(RESTORE_IMAGE + (isPromoted ? " && touch \"$1/standby.signal\"" : ""), directory);
+    if (isPromoted) {
+      source.execute("SELECT pg_promote()");
+    }
+    source.execute("SELECT pg_drop_replication_slot('feed')");
+    source.execute(
+        "INSERT INTO t VALUES (2); CREATE TABLE padding AS SELECT generate_series(1, 5000)");
+    source.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+    source.execute("INSERT INTO padding SELECT generate_series(1, 200000)");
+    convoy.execute("ALTER SUBSCRIPTION feed ENABLE");
+    if (isPromoted) {
+      SourceServer.waitForState(
+          convoy, "feed", "state = 'failed' AND last_error LIKE '%timeline%'");
+      convoy.assertFails("55000", "WAIT FOR SUBSCRIPTION feed LSN '0/1'");
+    } else {
+      assertSameRows("TABLE t");
+    }
+  }
+
+  @Test
+  void copiesAfterRestoreThatUndoesColumn(@TempDir Path directory) throws Exception {
+    saveImage(directory);
+    source.execute("ALTER TABLE t ADD n int DEFAULT 500");
+    assertSameRows("TABLE t");
+    restartSource(RESTORE_IMAGE, directory);
+    source.execute("ALTER TABLE t ADD n int DEFAULT 5");
+    source.execute("CREATE TABLE padding AS SELECT generate_series(1, 100000)");
+    convoy.execute("ALTER SUBSCRIPTION feed ENABLE");
+    assertSameRows("TABLE t");
+  }
+
+  private void saveImage(Path directory) throws Exception {
+    createSubscription();
+    source.execute("INSERT INTO t VALUES (-1)");
+    assertSameRows("TABLE t");
+    restartSource("cp -a \"$1\" \"$2/data\"", directory);
+    convoy.execute("ALTER SUBSCRIPTION feed ENABLE");
+  }
+
+  private void restartSource(String script, Path directory) throws Exception {
+    convoy.execute("ALTER SUBSCRIPTION feed DISABLE");
+    source.close();
+    SourceServer.restartAfterScript(server, script, directory);
+    source = new SqlClient(server.connect());
   }
 
   @Test

@@ -472,13 +472,7 @@ class SubscriptionTest {
   private void restartSource(String script, Path directory) throws Exception {
     alterSubscription("DISABLE");
     source.close();
-    server.kill();
-    CommandResult.run(
-            Map.of(),
-            List.of(
-                "sh", "-c", script, "sh", server.getDirectory().toString(), directory.toString()))
-        .getCheckedOutput();
-    server.start();
+    SourceServer.restartAfterScript(server, script, directory);
     source = new SqlClient(server.connect());
     source.execute("SET search_path = " + name);
   }

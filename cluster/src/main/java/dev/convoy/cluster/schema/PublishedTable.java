@@ -96,7 +96,8 @@ public record PublishedTable(
    * @param isAttached whether it may have had rows before it became a partition
    * @param rowFilter the condition of the published rows
    * @param attachment changes if it, or an ancestor below the table, is detached and attached again
-   * @param persistenceVersion changes with {@code fileNode} if it may have been unlogged in between
+   * @param persistenceVersion changes with {@code fileNode} if it may have been unlogged in
+   *     between, or has another generation expression
    * @param isLogged false for an unlogged or foreign partition, whose changes the stream omits
    */
   @Tag("PublishedHeap")

@@ -1,6 +1,7 @@
 package dev.convoy.server.session;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.lock.LockMode;
@@ -9,6 +10,7 @@ import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.SubscriptionStatement;
+import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.settings.Setting;
@@ -24,11 +26,15 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import java.io.InputStream;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +43,22 @@ import org.jspecify.annotations.Nullable;
  * history.
  */
 public final class InternalSession implements SubscriberSession, ClientChannel {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** How long a cancelled statement may take to drop its slot before the client is answered. */
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(10);
+
   private final Session session;
   private final StatementContexts contexts;
   private final TransactionState transactions;
+
+  /** Whichever of the first commit and a cancellation comes first excludes the other. */
+  private final AtomicReference<@Nullable Outcome> outcome = new AtomicReference<>();
+
+  private enum Outcome {
+    COMMITTING,
+    CANCELLED
+  }
 
   public InternalSession(NodeServices node, Role role, String subscriptionName) {
     String applicationName = "subscription " + subscriptionName;
@@ -64,20 +83,44 @@ public final class InternalSession implements SubscriberSession, ClientChannel {
       }
     }
     List<String> notices = new ArrayList<>();
-    caller
-        .activity()
-        .getCanceller()
-        .runInterruptibly(
-            () -> {
-              try (InternalSession internal =
-                  new InternalSession(
-                      caller.node(), caller.activity().getLoginRole(), statement.name())) {
-                new SubscriptionStatements(caller.node().cluster(), internal, notices::add)
-                    .runStatement(statement);
-              }
-            });
+    InternalSession internal =
+        new InternalSession(caller.node(), caller.activity().getLoginRole(), statement.name());
+    internal.runCancellably(
+        caller.activity().getCanceller(),
+        () ->
+            new SubscriptionStatements(caller.node().cluster(), internal, notices::add)
+                .runStatement(statement));
     notices.forEach(notice -> caller.client().sendNotice(SqlState.SUCCESSFUL_COMPLETION, notice));
     return new StatementResult.Command(statement.getCommandTag());
+  }
+
+  /** Runs {@code action} on a thread that a cancellation can interrupt, and closes this session. */
+  private void runCancellably(Canceller canceller, Runnable action) {
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              try (var _ = this) {
+                action.run();
+              }
+            },
+            true);
+    Thread thread = Thread.startVirtualThread(task);
+    while (!task.isDone()) {
+      try {
+        canceller.checkCancellation();
+      } catch (SqlException reason) {
+        if (outcome.compareAndSet(null, Outcome.CANCELLED)) {
+          session.getActivity().getCanceller().cancel(reason);
+          thread.interrupt();
+          Uninterruptibles.joinUninterruptibly(thread, CLEANUP_TIMEOUT);
+          throw reason;
+        }
+      }
+      Uninterruptibles.joinUninterruptibly(thread, POLL_INTERVAL);
+    }
+    if (task.state() == Future.State.FAILED) {
+      throw SqlException.from(task.exceptionNow());
+    }
   }
 
   private void beginTransaction() {
@@ -161,6 +204,9 @@ public final class InternalSession implements SubscriberSession, ClientChannel {
 
   @Override
   public void commit() {
+    if (outcome.compareAndExchange(null, Outcome.COMMITTING) == Outcome.CANCELLED) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the statement was cancelled");
+    }
     var _ = transactions.commit();
     session.finishCommand();
     beginTransaction();

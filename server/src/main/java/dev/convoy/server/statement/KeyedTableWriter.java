@@ -26,8 +26,11 @@ import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.Vector;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +154,10 @@ public final class KeyedTableWriter {
             context.evaluation(),
             context.node().resources(),
             this::insertRows)
-        .loadRows(input, RowSizeLimit.getLimit(context.settings()));
+        // The loader skips one byte order mark, which must not be that of the first value.
+        .loadRows(
+            new SequenceInputStream(
+                new ByteArrayInputStream("\uFEFF".getBytes(StandardCharsets.UTF_8)), input),
+            RowSizeLimit.getLimit(context.settings()));
   }
 }

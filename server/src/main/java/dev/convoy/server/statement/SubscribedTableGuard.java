@@ -22,7 +22,13 @@ import java.util.Objects;
  */
 record SubscribedTableGuard(StatementContext context) {
   void checkChanges(BoundStatement bound) {
-    CatalogContents contents = context.snapshot().getContents();
+    // The commit checks written rows again, but not a definition.
+    CatalogContents contents =
+        bound instanceof BoundStatement.AlterTable
+                || bound instanceof BoundStatement.Drop
+                || bound instanceof BoundStatement.Replace
+            ? context.transaction().readLatestSchema()
+            : context.snapshot().getContents();
     if (contents.getMap(CatalogMap.SUBSCRIBED_TABLES).isEmpty()
         || context.client().isSubscriber()) {
       return;

@@ -3,36 +3,45 @@ package dev.convoy.server.subscription;
 import java.util.Objects;
 
 /** How the source compares the columns that have no COLLATE clause. */
-record DefaultCollation(String sortLocale, String characterLocale) {
+record DefaultCollation(String sortLocale, String characterLocale, String encoding) {
   static DefaultCollation readFrom(SourceConnection connection) {
     // Version 17 has renamed daticulocale. Both are null for the provider libc.
     return connection
         .queryRows(
             """
             SELECT coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'), datcollate, datctype,
-              datlocprovider = 'i'
+              datlocprovider = 'i', pg_encoding_to_char(encoding)
             FROM pg_database d WHERE datname = current_database()
             """,
             row -> {
               String locale = row.getBoolean(4) ? row.getString(1) + "-x-icu" : row.getString(1);
               return new DefaultCollation(
                   Objects.requireNonNullElse(locale, row.getString(2)),
-                  Objects.requireNonNullElse(locale, row.getString(3)));
+                  Objects.requireNonNullElse(locale, row.getString(3)),
+                  row.getString(5));
             })
         .getFirst();
   }
 
   /** Returns whether Convoy has this collation, as C or as C.utf8. */
   boolean isSupported() {
-    return isSupportedLocale(sortLocale) && isSupportedLocale(characterLocale);
+    return isSupportedLocale(sortLocale) && isSupportedLocale(characterLocale) && hasUtf8Order();
+  }
+
+  /** The collation C compares the bytes of the database's encoding. */
+  private boolean hasUtf8Order() {
+    return encoding.matches("UTF8|LATIN1|SQL_ASCII");
   }
 
   boolean isUnicode() {
     return isUnicodeLocale(characterLocale);
   }
 
-  String getUnsupportedLocale() {
-    return isSupportedLocale(sortLocale) ? characterLocale : sortLocale;
+  String describeUnsupportedSetting() {
+    return hasUtf8Order()
+        ? "the default collation \"%s\""
+            .formatted(isSupportedLocale(sortLocale) ? characterLocale : sortLocale)
+        : "the encoding " + encoding;
   }
 
   private static boolean isSupportedLocale(String locale) {

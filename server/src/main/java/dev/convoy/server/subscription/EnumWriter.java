@@ -47,6 +47,8 @@ final class EnumWriter {
     Long typeId = writtenTypeIds.get(definition);
     if (typeId == null || session.readCatalog().findRelation(typeId).isEmpty()) {
       typeId = prepareEnum(definition);
+      // Waits for a client's open change of the labels.
+      session.startWrite(List.of(typeId)).snapshot().close();
       addLabels(typeId, definition.labels());
       writtenTypeIds.put(definition, typeId);
     }

@@ -5,7 +5,9 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.cluster.schema.SubscriptionPosition;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits a subscriber's transactions. Each fails with 40001 if another subscriber has started, or
@@ -31,13 +33,25 @@ final class PositionWriter {
   void claimSubscription(int nodeId) {
     commitPosition(
         new SubscriptionPosition(
-            nodeId, position.fencingToken() + 1, position.lsn(), position.lastCommit()),
+            nodeId,
+            position.fencingToken() + 1,
+            position.lsn(),
+            position.lastCommit(),
+            position.server()),
         _ -> {});
   }
 
-  void commitLsn(long lsn, SubscriptionPosition.Commit lastCommit) {
+  void commitLsn(
+      long lsn,
+      SubscriptionPosition.Commit lastCommit,
+      SubscriptionPosition.@Nullable Server server) {
     commitPosition(
-        new SubscriptionPosition(position.nodeId(), position.fencingToken(), lsn, lastCommit),
+        new SubscriptionPosition(
+            position.nodeId(),
+            position.fencingToken(),
+            lsn,
+            lastCommit,
+            session.getClusterVersion().isAtLeast(ClusterVersion.V5) ? server : null),
         _ -> {});
   }
 

@@ -33,6 +33,23 @@ record ReplicationSlot(SourceConnection connection, Subscription.Source source) 
     return readState().map(State::confirmedLsn).orElse(0L);
   }
 
+  SubscriptionPosition.Server readServer() {
+    return connection
+        .queryRows(
+            """
+            SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8,
+              CASE WHEN pg_is_in_recovery() THEN '0' ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
+              coalesce((SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = ?), '0/0')
+            """,
+            row ->
+                new SubscriptionPosition.Server(
+                    row.getLong(1),
+                    Long.parseLong(row.getString(2), 16),
+                    SourceConnection.parseLsn(row.getString(3))),
+            source.slotName())
+        .getFirst();
+  }
+
   boolean isPresent() {
     return readState().isPresent();
   }
@@ -42,22 +59,38 @@ record ReplicationSlot(SourceConnection connection, Subscription.Source source) 
   }
 
   /**
-   * Waits for the source's running transactions. The source forgets the slot if this connection
-   * ends meanwhile.
+   * Waits for the source's running transactions, and then runs {@code commit}. Leaves no slot if it
+   * fails or is interrupted, unless the outcome of {@code commit} is unknown.
    */
-  void createSlot() {
+  void createSlot(Runnable commit) {
     connection.removeNetworkTimeout();
-    String temporaryName =
-        connection
-            .queryTexts(
-                "SELECT slot_name FROM pg_create_logical_replication_slot('convoy_new_' || pg_backend_pid(), 'pgoutput', true)")
-            .getFirst();
+    int processId = Integer.parseInt(connection.queryTexts("SELECT pg_backend_pid()").getFirst());
+    String temporaryName = "convoy_new_" + processId;
     var _ =
         connection.queryTexts(
-            "SELECT pg_copy_logical_replication_slot(?, ?, false)",
-            temporaryName,
-            source.slotName());
-    var _ = connection.queryTexts("SELECT pg_drop_replication_slot(?)", temporaryName);
+            "SELECT pg_create_logical_replication_slot(?, 'pgoutput', true)", temporaryName);
+    try {
+      var _ =
+          connection.queryTexts(
+              "SELECT pg_copy_logical_replication_slot(?, ?, false)",
+              temporaryName,
+              source.slotName());
+      var _ = connection.queryTexts("SELECT pg_drop_replication_slot(?)", temporaryName);
+      commit.run();
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+          && failure.getState() != SqlState.DUPLICATE_OBJECT) {
+        // An interrupt closes the connection, whose backend may still be copying the slot.
+        var _ = Thread.interrupted();
+        try (SourceConnection other = SourceConnection.open(source, false)) {
+          var _ =
+              other.queryTexts(
+                  "SELECT pg_terminate_backend(?, ?)", processId, TERMINATION_TIMEOUT_MILLIS);
+          new ReplicationSlot(other, source).dropSlot();
+        }
+      }
+      throw failure;
+    }
   }
 
   /** A subscriber that has not yet seen its end can acquire the slot once more. */

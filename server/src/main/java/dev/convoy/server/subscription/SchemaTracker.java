@@ -54,6 +54,7 @@ final class SchemaTracker {
   private long minCommitLsn;
 
   private int changeCount;
+  private boolean hasAlteredTable;
 
   /** The heaps that were created before the last commit. */
   private Set<Long> committedHeapOids;
@@ -228,6 +229,13 @@ final class SchemaTracker {
                     relationId, getSource(relationId), getObservedDefinition(relationId)));
   }
 
+  /** Returns whether a name or a column has changed since the last call. */
+  boolean removeAlterationFlag() {
+    boolean result = hasAlteredTable;
+    hasAlteredTable = false;
+    return result;
+  }
+
   /** Returns the published tables that are not followed. */
   List<String> listIgnoredTables() {
     Set<Long> followedOids =
@@ -300,6 +308,9 @@ final class SchemaTracker {
       alterListener.run();
       definitions.alterTable(relationId, previous, current, initialValues);
     }
+    hasAlteredTable |=
+        !current.attributes().equals(previous.attributes())
+            || !current.getLabel().equals(previous.getLabel());
     definitions.renameTable(relationId, previous, current);
     SubscribedTable table =
         new SubscribedTable(

@@ -100,7 +100,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   /**
    * ATTACH PARTITION updates the user columns' rows, but not those of the system columns. SET
    * UNLOGGED replaces the TOAST table, unlike TRUNCATE and VACUUM FULL, and is refused for a table
-   * that a publication names.
+   * that a publication names. SET EXPRESSION rewrites a single partition, and replaces a default.
    */
   private static final String HEAPS =
       """
@@ -108,7 +108,9 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
           SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
           WHERE attrelid = ancestor AND u.attnum > 0 AND s.attnum = -1 AND u.xmin = s.xmin AND u.cmin = s.cmin OFFSET 0)),
         coalesce(rowfilter, 'true'), attachment,
-        CASE WHEN oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid IN (SELECT pubid FROM member)) THEN 0
+        CASE WHEN oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid IN (SELECT pubid FROM member))
+          THEN coalesce((SELECT max(d.oid) FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+            WHERE adrelid = c.oid AND attgenerated <> ''), 0)
           ELSE coalesce(nullif(reltoastrelid, 0), relfilenode) END,
         relkind = 'r' AND relpersistence = 'p'
       FROM heap JOIN pg_class c USING (oid) ORDER BY oid

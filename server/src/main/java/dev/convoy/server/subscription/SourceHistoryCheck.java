@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Detects a source that was restored from a disk snapshot, which keeps its slot and its system
- * identifier. The log below the slot's confirmed LSN is the applied one. From there to the applied
- * LSN, it is the applied one if it has the same last commit.
+ * identifier, or replaced by a standby. The log below the slot's confirmed LSN is the applied one,
+ * unless the slot was created again. From there to the applied LSN, it is the applied one if it has
+ * the same last commit.
  *
  * @param waitCheck runs while a stream is awaited, and ends the wait by throwing
  */
@@ -25,21 +28,59 @@ record SourceHistoryCheck(
    */
   void requireSameHistory(Set<Long> relationIds) throws InterruptedException {
     slot.requireChangesFrom(position.lsn());
+    SubscriptionPosition.Server previous = position.server();
+    SubscriptionPosition.Server current = slot.readServer();
+    if (relationIds.isEmpty()
+        || (previous != null && previous.startTimeMicros() == current.startTimeMicros())) {
+      return;
+    }
+    if (previous != null
+        && previous.timeline() != 0
+        && current.timeline() != 0
+        && previous.timeline() != current.timeline()) {
+      requireAncestor(previous.timeline(), current.timeline());
+      return;
+    }
     long confirmedLsn = slot.readConfirmedLsn();
-    if (relationIds.isEmpty() || confirmedLsn >= position.lsn()) {
+    if (confirmedLsn >= position.lsn()) {
       return;
     }
     SubscriptionPosition.Commit commit = position.lastCommit();
     if (confirmedLsn <= commit.lsn()) {
       if (commit.publicationNames().isEmpty()) {
         throw new CopyRequiredException(
-            relationIds, "the source has not recorded the end of the copy");
+            relationIds, "the source has not recorded the end of a copy or a schema change");
       }
       requireFirstCommit(
           commit.publicationNames(), commit.lsn(), commit.lsn() + 1, Optional.of(commit));
     }
     requireFirstCommit(
         slot.source().publicationNames(), commit.lsn() + 1, position.lsn(), Optional.empty());
+    if (confirmedLsn > commit.lsn()
+        && previous != null
+        && previous.slotRestartLsn() != current.slotRestartLsn()) {
+      throw new CopyRequiredException(
+          relationIds, "the source has restarted, and its slot may be another one");
+    }
+  }
+
+  /** Raises 55000 unless {@code timeline} has the log of {@code ancestor} up to the position. */
+  private void requireAncestor(long ancestor, long timeline) {
+    String history = "";
+    if (timeline > ancestor) {
+      try (SourceConnection connection = SourceConnection.open(slot.source(), true)) {
+        history =
+            connection
+                .queryRows("TIMELINE_HISTORY " + timeline, row -> row.getString(2))
+                .getFirst();
+      }
+    }
+    Matcher branch = Pattern.compile("(?m)^" + ancestor + "\\t(\\S+)").matcher(history);
+    if (!branch.find() || SourceConnection.parseLsn(branch.group(1)) < position.lsn()) {
+      throw ReplicationSlot.createGapFailure(
+          "the source's timeline %s lacks the log of timeline %s up to the applied LSN %s: the source has failed over or was restored"
+              .formatted(timeline, ancestor, SubscriptionPosition.formatLsn(position.lsn())));
+    }
   }
 
   private void requireFirstCommit(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Preconditions;
 import dev.convoy.cluster.schema.SubscriptionPosition;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Passes whole transactions from a stream to an applier, and tracks the position after the last.
@@ -33,7 +34,11 @@ final class StreamCursor {
     return lsn;
   }
 
+  /** A replay cannot show that the source still has a schema change, so that hides the commit. */
   SubscriptionPosition.Commit getLastCommit() {
+    if (applier.getSchema().removeAlterationFlag()) {
+      lastCommit = new SubscriptionPosition.Commit(lsn - 1, lastCommit.timeMillis(), List.of());
+    }
     return lastCommit;
   }
 

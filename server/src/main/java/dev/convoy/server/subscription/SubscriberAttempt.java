@@ -101,7 +101,7 @@ record SubscriberAttempt(
             positionAge.reset().start();
             progress.setIgnoredTables(cursor.getApplier().getSchema().listIgnoredTables());
             cursor.getApplier().writeChanges();
-            positions.commitLsn(cursor.getLsn(), cursor.getLastCommit());
+            positions.commitLsn(cursor.getLsn(), cursor.getLastCommit(), getSlot().readServer());
             stream.confirmLsn(cursor.getLsn());
           }
           progress.recordSuccess(cursor.removeChangeCount());
@@ -177,7 +177,8 @@ record SubscriberAttempt(
       }
       positions.commitLsn(
           snapshot.lsn(),
-          new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()));
+          new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()),
+          getSlot().readServer());
     }
   }
 

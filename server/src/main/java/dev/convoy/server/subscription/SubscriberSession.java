@@ -64,12 +64,15 @@ public interface SubscriberSession extends AutoCloseable {
             });
   }
 
+  default ClusterVersion getClusterVersion() {
+    return callInStatement(context -> context.snapshot().getClusterVersion());
+  }
+
   /** Stores what the logged cluster version can hold of {@code table}. */
   default void putSubscribedTable(long relationId, SubscribedTable table) {
     PublishedTable source = table.source();
     SubscribedTable stored =
-        callInStatement(context -> context.snapshot().getClusterVersion())
-                .isAtLeast(ClusterVersion.V5)
+        getClusterVersion().isAtLeast(ClusterVersion.V5)
             ? table
             : new SubscribedTable(
                 table.subscriptionName(),

@@ -117,8 +117,8 @@ public record SubscriptionStatements(
       if (!collation.isSupported() && !acceptsByteOrder) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
-            "the source database has the default collation \"%s\", which is not supported; to compare and sort its text by bytes, add WITH (byte_order_text = true)"
-                .formatted(collation.getUnsupportedLocale()));
+            "the source database has %s, whose order is not supported; to compare and sort its text by its bytes in UTF-8, add WITH (byte_order_text = true)"
+                .formatted(collation.describeUnsupportedSetting()));
       }
       source = source.withConnection(source.connection(), connection.readDatabaseId());
       ReplicationSlot slot = new ReplicationSlot(connection, source);
@@ -134,15 +134,7 @@ public record SubscriptionStatements(
               transaction.putEntry(
                   CatalogMap.SUBSCRIPTION_POSITIONS, name, SubscriptionPosition.INITIAL));
       refreshTables(new Subscription(name, source, 0, isEnabled, null), connection, true);
-      slot.createSlot();
-      try {
-        commitSubscription(name, source, isEnabled);
-      } catch (SqlException failure) {
-        if (failure.getState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-          slot.dropSlot();
-        }
-        throw failure;
-      }
+      slot.createSlot(() -> commitSubscription(name, slot.source(), isEnabled));
     }
   }
 
@@ -187,11 +179,13 @@ public record SubscriptionStatements(
                         CatalogMap.SUBSCRIPTION_POSITIONS.createEntry(
                             previous.name(), SubscriptionPosition.INITIAL))));
       }
+      Runnable commit = () -> commitSubscription(previous.name(), source, previous.isEnabled());
       if (copiesAll && !slot.isUsable()) {
         slot.dropSlot();
-        slot.createSlot();
+        slot.createSlot(commit);
+      } else {
+        commit.run();
       }
-      commitSubscription(previous.name(), source, previous.isEnabled());
     }
   }
 
@@ -343,7 +337,9 @@ public record SubscriptionStatements(
     while (true) {
       CatalogContents contents = session.readCatalog();
       Subscription subscription = getSubscription(contents, name);
-      if (subscription.getPosition(contents).lsn() >= lsn
+      // The position of a failed subscription may belong to a log that the source has lost.
+      if (subscription.failure() == null
+          && subscription.getPosition(contents).lsn() >= lsn
           && lsn >= 0
           && !subscription.needsCopy(contents)) {
         return;

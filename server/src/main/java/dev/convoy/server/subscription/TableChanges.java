@@ -85,7 +85,7 @@ record TableChanges(PublishedTable previous, PublishedTable current) {
       }
       if (oldHeap.fileNode() != newHeap.fileNode()) {
         if (oldHeap.persistenceVersion() != newHeap.persistenceVersion()) {
-          return Optional.of("it was rewritten, and may have been unlogged");
+          return Optional.of("it was rewritten, and may have been unlogged or computed again");
         }
         isRewritten = true;
       }

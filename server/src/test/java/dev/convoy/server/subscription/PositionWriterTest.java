@@ -45,11 +45,12 @@ class PositionWriterTest {
         first.executeSql("INSERT INTO t VALUES (1)");
         PositionWriter current = new PositionWriter(second, SUBSCRIPTION, fenced.getPosition());
         current.claimSubscription(1);
-        assertThatThrownBy(() -> fenced.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit()))
+        assertThatThrownBy(
+                () -> fenced.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit(), null))
             .hasMessageContaining("concurrent change");
         first.rollBack();
         second.executeSql("INSERT INTO t VALUES (2)");
-        current.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit());
+        current.commitLsn(10, SubscriptionPosition.INITIAL.lastCommit(), null);
 
         second.executeSql("INSERT INTO t VALUES (4)");
         first.changeCatalog(
@@ -57,7 +58,8 @@ class PositionWriterTest {
                 transaction.putEntry(
                     CatalogMap.SUBSCRIPTIONS, "s", SUBSCRIPTION.withFailure("stopped")));
         first.commit();
-        assertThatThrownBy(() -> current.commitLsn(20, SubscriptionPosition.INITIAL.lastCommit()))
+        assertThatThrownBy(
+                () -> current.commitLsn(20, SubscriptionPosition.INITIAL.lastCommit(), null))
             .hasMessageContaining("concurrent change");
         assertThat(first.executeSql("SELECT sum(id) FROM t").getRow(0)).containsExactly(2L);
         assertThat(SUBSCRIPTION.getPosition(first.readCatalog()).lsn()).isEqualTo(10);
