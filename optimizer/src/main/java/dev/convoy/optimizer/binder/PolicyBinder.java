@@ -6,7 +6,6 @@ import dev.convoy.plan.catalog.RowPolicy.Command;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.evaluation.DeferredErrors;
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
@@ -15,7 +14,6 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Or;
-import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
@@ -67,29 +65,9 @@ final class PolicyBinder {
     }
     Expression condition =
         bindCondition(scan.columns().subList(0, table.columns().size()), commands, false);
-    // A plain condition that cannot fail is the first filter of the scan. Others could be
-    // reordered.
-    boolean needsBarrier =
-        canRaise(condition)
-            || Expressions.isVolatile(condition)
-            || context.deferredValues.containsDeferredValue(condition);
     PlanBuilder builder = new PlanBuilder(context, scan);
     builder.addFilter(condition);
-    PlanNode rows = builder.getPlan();
-    return needsBarrier ? Limit.createBarrier(rows) : rows;
-  }
-
-  /** An expression of placeholders alone is evaluated before its plan runs. */
-  private static boolean canRaise(Expression condition) {
-    return ExpressionFailures.canRaise(
-        Expressions.rewrite(
-            condition,
-            node ->
-                node.getOperands().stream().anyMatch(Placeholders::isPlaceholder)
-                        && Expressions.getColumns(node).isEmpty()
-                        && !Expressions.isVolatile(node)
-                    ? Placeholders.create(0, node.type())
-                    : node));
+    return Limit.createBarrier(builder.getPlan());
   }
 
   /** Returns a condition that is TRUE if all {@code commands} allow {@code row}. */

@@ -144,7 +144,7 @@ final class AggregateCoalescing {
         node instanceof Project
             || node instanceof Apply
             || node instanceof Filter
-            || node instanceof Limit;
+            || (node instanceof Limit limit && !limit.isBarrier());
     // Below a filter or limit the aggregate is evaluated for more outer rows.
     if (!isTransparent || (!(node instanceof Project) && context.properties.canFail(added))) {
       return Optional.empty();

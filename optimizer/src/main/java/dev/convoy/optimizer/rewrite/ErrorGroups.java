@@ -74,8 +74,8 @@ final class ErrorGroups {
           new AggregateCall(
               call.output(),
               call.name(),
-              call.order().isEmpty()
-                  ? guardOverflow(call.arguments(), aggregate)
+              call.order().isEmpty() || !call.isDistinct()
+                  ? guardOverflow(call.name(), call.arguments(), aggregate)
                   : call.arguments(),
               call.isDistinct(),
               call.filter(),
@@ -110,7 +110,7 @@ final class ErrorGroups {
               input.getError(call.frame().end().value()));
       errors.put(
           call.output(), mergeErrors(partitionError, aggregateCallError(error, call.filter())));
-      List<Column> arguments = guardOverflow(call.arguments(), window);
+      List<Column> arguments = guardOverflow(call.name(), call.arguments(), window);
       calls.add(new WindowCall(call.output(), call.name(), arguments, call.filter(), call.frame()));
     }
     return spreadKeyErrors(
@@ -265,25 +265,36 @@ final class ErrorGroups {
   }
 
   /**
-   * An aggregate raises its own overflow. Makes each argument that can cause one read the outer
-   * columns of {@code node} as an immovable expression, so that only the groups of outer rows are
-   * aggregated.
+   * An aggregate raises its own overflow, and a JSON aggregate the error of a key or value. Guards
+   * each argument of {@code functionName} that can cause an observed error.
    */
-  private List<Column> guardOverflow(List<Column> arguments, PlanNode node) {
-    if (Collections.disjoint(scope.observedStates(), ExpressionFailures.OVERFLOW_STATES)) {
-      return arguments;
-    }
-    List<Column> guarded = new ArrayList<>();
-    for (Column argument : arguments) {
-      SqlType type = argument.type();
-      Expression value = argument;
-      if (type.getPhysicalType() == PhysicalType.DOUBLE || type.kind() == TypeKind.INTERVAL) {
-        List<Expression> tests = new ArrayList<>(List.of(Predicates.createIsNotNull(argument)));
-        context.properties.getFreeColumns(node).forEach(column -> tests.add(new IsNull(column)));
-        value = DeferredErrors.markFailing(Predicates.createGuarded(new Or(tests), argument));
-      }
-      guarded.add(rows.addColumn(argument.name(), value));
-    }
-    return List.copyOf(guarded);
+  private List<Column> guardOverflow(String functionName, List<Column> arguments, PlanNode node) {
+    boolean hasOverflowed =
+        !Collections.disjoint(scope.observedStates(), ExpressionFailures.OVERFLOW_STATES);
+    boolean convertsToJson = functionName.startsWith("json") && !scope.observedStates().isEmpty();
+    return arguments.stream()
+        .map(
+            argument ->
+                convertsToJson || (hasOverflowed && canOverflow(argument.type()))
+                    ? guardColumn(argument, node)
+                    : argument)
+        .toList();
+  }
+
+  private static boolean canOverflow(SqlType type) {
+    return type.getPhysicalType() == PhysicalType.DOUBLE
+        || type.kind() == TypeKind.INTERVAL
+        || (type.kind() == TypeKind.NUMERIC && type.getPhysicalType() != PhysicalType.LONG);
+  }
+
+  /**
+   * Returns {@code column} as an immovable expression that reads the outer columns of {@code node},
+   * so that only the groups of outer rows are aggregated.
+   */
+  private Column guardColumn(Column column, PlanNode node) {
+    List<Expression> tests = new ArrayList<>(List.of(Predicates.createIsNotNull(column)));
+    context.properties.getFreeColumns(node).forEach(outer -> tests.add(new IsNull(outer)));
+    return rows.addColumn(
+        column.name(), DeferredErrors.markFailing(Predicates.createGuarded(new Or(tests), column)));
   }
 }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of {@link ErrorColumns} for one join or subquery. */
 final class ErrorJoins {
+  /** A mark join and its summary each read the subquery, so each such level doubles the plan. */
+  private static final int MAX_COPIED_LEVEL_COUNT = 2;
+
   private final RewriteContext context;
 
   /** The bound node. A Join is given as an Apply without a guard. */
@@ -169,14 +172,46 @@ final class ErrorJoins {
           mergeErrors(
               summary.addError(mergeErrors(innerErrors)),
               Predicates.createGuarded(hasRows, mergeErrors(outerErrors)));
-      PlanNode rows = new Filter(right.plan(), new IsNull(right.rowError()));
-      plan = summary.appendTo(createMarkNode(rows, mark.output(), scope.createValue(mark.test())));
+      if (countMarkLevels(original.right()) < MAX_COPIED_LEVEL_COUNT) {
+        PlanNode rows = new Filter(right.plan(), new IsNull(right.rowError()));
+        plan =
+            summary.appendTo(createMarkNode(rows, mark.output(), scope.createValue(mark.test())));
+      } else {
+        Expression result = aggregateMark(summary, mark.test(), matchError);
+        plan =
+            Plans.appendColumns(
+                summary.appendTo(left.plan()), List.of(new Assignment(mark.output(), result)));
+      }
     }
     return ErrorRelation.create(
         plan,
         left.addError(List.of(mark.output()), new Case(List.of(mark.output(), NO_ERROR, error))),
         left.rowError(),
         context);
+  }
+
+  /** Returns the nesting depth of the subqueries of IN, ANY and ALL in {@code node}. */
+  private static int countMarkLevels(PlanNode node) {
+    if (node instanceof Apply apply
+        && apply.mark() != null
+        && !apply.mark().test().equals(Constant.TRUE)) {
+      return Math.max(countMarkLevels(apply.left()), 1 + countMarkLevels(apply.right()));
+    }
+    return node.getInputs().stream().mapToInt(ErrorJoins::countMarkLevels).max().orElse(0);
+  }
+
+  /** Returns the mark as a result of {@code summary}, which then compares all pairs of rows. */
+  private Expression aggregateMark(Summary summary, Expression test, Expression matchError) {
+    Expression value = new And(List.of(new IsNull(matchError), scope.createValue(test)));
+    Column hasMatch = summary.addCall("bool_or", value);
+    Column hasUnknown = summary.addCall("bool_or", new IsNull(value));
+    return new Case(
+        List.of(
+            hasMatch,
+            Constant.TRUE,
+            hasUnknown,
+            Predicates.createNull(SqlType.BOOLEAN),
+            Constant.FALSE));
   }
 
   private PlanNode createMarkNode(PlanNode rows, Column output, Expression test) {

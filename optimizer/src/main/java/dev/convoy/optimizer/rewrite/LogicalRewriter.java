@@ -20,6 +20,11 @@ public final class LogicalRewriter {
   /** Returns an equivalent plan with the same output columns, in the same order. */
   public static PlanNode rewrite(
       PlanNode boundPlan, IdAllocator ids, EvaluationContext evaluation) {
+    return PlainBarriers.rewrite(boundPlan, evaluation, plan -> applyRules(plan, ids, evaluation));
+  }
+
+  private static PlanNode applyRules(
+      PlanNode boundPlan, IdAllocator ids, EvaluationContext evaluation) {
     RewriteContext context = new RewriteContext(ids, evaluation);
     context.simplifier.addLiteralColumns(boundPlan);
     Canonicalizer canonicalizer = new Canonicalizer(context);
@@ -37,6 +42,7 @@ public final class LogicalRewriter {
     List<Column> required =
         boundPlan.getOutputColumns().stream().map(canonicalizer::getSource).toList();
     plan = normalize(plan, required, context);
+    PlanNode normalized = plan;
     plan = applyRule(plan, new SpoolRestriction(context)::rewrite, required, context);
     plan = applyRule(plan, new SpoolKeyRestriction(context)::rewrite, required, context);
     plan = applyRule(plan, new ZeroCounts(plan, required, context)::rewrite, required, context);
@@ -52,6 +58,7 @@ public final class LogicalRewriter {
     } else {
       plan = joinKeyLists(plan, context);
     }
+    BarrierDepths.checkRewrite(normalized, plan);
     return plan.getOutputColumns().equals(boundPlan.getOutputColumns())
         ? plan
         : new Project(plan, results);

@@ -74,7 +74,9 @@ final class RepeatedAggregates {
               && hasTies(properties, window.input(), window.partitionKeys(), window.order());
       case TopNPerKey top -> hasTies(properties, top.input(), top.keys(), top.order());
       case Limit limit ->
-          !limit.withTies() && hasTies(properties, limit.input(), List.of(), limit.order());
+          !limit.withTies()
+              && !limit.isBarrier()
+              && hasTies(properties, limit.input(), List.of(), limit.order());
       default -> false;
     };
   }

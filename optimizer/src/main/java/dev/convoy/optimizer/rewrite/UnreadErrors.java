@@ -24,10 +24,16 @@ import java.util.Set;
 
 /** Decides which bound plans need {@link ErrorColumns}, and which of them can be resumed. */
 public final class UnreadErrors {
+  /** Besides class 22: unsupported values, domain checks, the names of objects, and size limits. */
+  private static final Set<String> DATA_ERROR_CLASSES =
+      Set.of("0A", "21", "22", "23", "3F", "42", "54");
+
   private UnreadErrors() {}
 
+  /** Returns whether the values of a row can make an expression raise {@code state}. */
   public static boolean isDataError(SqlState state) {
-    return state == SqlState.CARDINALITY_VIOLATION || state.getCode().startsWith("22");
+    return state != SqlState.INSUFFICIENT_PRIVILEGE
+        && DATA_ERROR_CLASSES.contains(state.getCode().substring(0, 2));
   }
 
   /**

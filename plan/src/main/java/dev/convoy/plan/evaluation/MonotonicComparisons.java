@@ -91,7 +91,7 @@ final class MonotonicComparisons {
       return comparison;
     }
     Column column = findArgument(function, context);
-    if (column == null || keptColumns.contains(column) || ExpressionFailures.canFail(function)) {
+    if (column == null || keptColumns.contains(column) || canFailForFiniteValue(function)) {
       return comparison;
     }
     try {
@@ -101,6 +101,17 @@ final class MonotonicComparisons {
       Cancellation.checkCancellation();
       return comparison;
     }
+  }
+
+  /** The year of an infinite time fails, but a range gives PostgreSQL's result for it. */
+  private static boolean canFailForFiniteValue(Expression function) {
+    return switch (function) {
+      case Call call when call.function().name().equals("extract") ->
+          ExpressionFailures.canFail(call.arguments().getLast());
+      case Cast cast when Casts.isIdentity(cast.operand().type(), cast.type()) ->
+          canFailForFiniteValue(cast.operand());
+      default -> ExpressionFailures.canFail(function);
+    };
   }
 
   private static Expression searchRange(

@@ -1,5 +1,6 @@
 package dev.convoy.server.local;
 
+import dev.convoy.optimizer.rewrite.PlainBarriers;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.Cancellation;
@@ -51,7 +52,7 @@ public final class LocalPlan {
       PlanNode plan, List<Column> parameters, EvaluationContext evaluation) {
     try {
       return new LocalPlanner(parameters, evaluation)
-          .planNode(plan, Set.copyOf(plan.getOutputColumns()))
+          .planNode(PlainBarriers.removeAll(plan), Set.copyOf(plan.getOutputColumns()))
           .build(plan.getOutputColumns());
     } catch (LocalRun.DeclinedException | SqlException _) {
       Cancellation.checkCancellation();

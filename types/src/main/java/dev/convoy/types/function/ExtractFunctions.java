@@ -35,6 +35,17 @@ import org.jspecify.annotations.Nullable;
 final class ExtractFunctions {
   private static final int MICROSECOND_SCALE = 6;
 
+  /** These fields of an infinite time are infinite, which {@code numeric} cannot represent. */
+  private static final Set<TimeField> UNBOUNDED_FIELDS =
+      Set.of(
+          TimeField.YEAR,
+          TimeField.ISOYEAR,
+          TimeField.DECADE,
+          TimeField.CENTURY,
+          TimeField.MILLENNIUM,
+          TimeField.JULIAN,
+          TimeField.EPOCH);
+
   private ExtractFunctions() {}
 
   static void register(FunctionTable table) {
@@ -56,7 +67,9 @@ final class ExtractFunctions {
                       call, field -> field.isInteger() && !(isDate && field.isTimeOfDay()));
       table
           .define("extract", NUMERIC, List.of(TEXT, type), call -> extractNumeric(call, isDate))
-          .markFailingUnless(hasIntegerField)
+          .markFailingUnless(
+              hasIntegerField.and(
+                  call -> !FieldArguments.hasField(call, UNBOUNDED_FIELDS::contains)))
           .withResultType(
               call -> hasIntegerField.test(call) ? SqlType.createNumeric(8, 0) : NUMERIC)
           .withFastPath(
@@ -185,11 +198,9 @@ final class ExtractFunctions {
       throw FieldArguments.createUnsupportedUnit(call);
     }
     if (Timestamps.isInfinite(local)) {
-      return switch (field) {
-        case YEAR, ISOYEAR, DECADE, CENTURY, MILLENNIUM, JULIAN, EPOCH ->
-            Double.valueOf(Long.signum(local) * Double.POSITIVE_INFINITY);
-        default -> null;
-      };
+      return UNBOUNDED_FIELDS.contains(field)
+          ? Double.valueOf(Long.signum(local) * Double.POSITIVE_INFINITY)
+          : null;
     }
     long instant = hasZone ? call.getLong(1) : local;
     long offsetSeconds = (local - instant) / Timestamps.MICROSECONDS_PER_SECOND;
