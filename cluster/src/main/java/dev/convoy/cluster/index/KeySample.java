@@ -2,6 +2,8 @@ package dev.convoy.cluster.index;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.statistics.TableSummary;
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
@@ -80,7 +82,14 @@ public final class KeySample {
     for (TableSummary summary : summaries) {
       if (summary.rowCount() > 0 && canSpread(table, router)) {
         Batch tableRows = BatchCodec.read(new ByteReader(summary.sample()), table.getColumnTypes());
-        Batch rows = projection.projectRows(tableRows);
+        Batch rows;
+        try {
+          rows = projection.projectRows(tableRows);
+        } catch (SqlException _) {
+          // A summary also samples deleted and uncommitted rows, on which a predicate may fail.
+          Cancellation.checkCancellation();
+          continue;
+        }
         double weight = (double) summary.rowCount() / Math.max(1, tableRows.getRowCount());
         sample.addKeys(router, rows.getVector(0).flatten(), 1, weight);
         rowCount += weight * rows.getRowCount();

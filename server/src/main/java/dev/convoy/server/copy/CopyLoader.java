@@ -1,6 +1,7 @@
 package dev.convoy.server.copy;
 
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.runtime.NodeClock;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryPriority;
@@ -79,6 +80,7 @@ public final class CopyLoader {
 
   private long loadText(ChunkReader reader, QueryResources query) throws IOException {
     int maxTaskCount = Math.min(MAX_PARALLELISM, resources.getCoreCount()) + 1;
+    boolean usesSequence = copy.defaults().values().stream().anyMatch(Expressions::usesSequence);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       while (!reader.isAtEnd()) {
         boolean canReuse =
@@ -88,6 +90,10 @@ public final class CopyLoader {
             canReuse ? finishOldestTask() : new ChunkParser(copy, options, objectNames, context);
         if (!readChunk(reader, parser.getChunk())) {
           break;
+        }
+        if (usesSequence) {
+          // The rows get their numbers in the order of the input.
+          finishAllTasks();
         }
         tasks.add(
             new ChunkTask(
