@@ -6,8 +6,8 @@ Found by independent test, batches-4.
 
 **Cause.** The action is computed from the snapshot's row, and its result is checked before any lock is requested.
 
-**Fix.** Before such an error is reported, `FailedUpsert` finds the conflicting rows in the same snapshot and has their shards check them. That waits for open writers, and a committed change makes the statement run again. A duplicate of another unique key is still reported without that wait.
+**Fix.** Before such an error is reported, `FailedUpsert` finds the conflicting rows in the same snapshot and has their shards check them. That waits for open writers, and a committed change makes the statement run again. An upsert, update or merge also reports a duplicate key only once its other prepares have ended, since one of them may wait for the transaction that decides its rows. That does not cover a unique index whose prepare follows that of the table.
 
-**Test.** `ConcurrentKeyTest.computesTheActionOfAnUpsertAfterItsWait`.
+**Test.** `ConcurrentKeyTest.computesTheActionOfAnUpsertAfterItsWait`, `ConcurrentKeyTest.waitsBeforeItReportsADuplicate`.
 
 **Cost.** An upsert that fails with a data error runs its source and its lookups once more. It may then take further values of a sequence.

@@ -222,6 +222,12 @@ public interface Transaction extends AutoCloseable {
    */
   void setReordering(boolean isReordering);
 
+  /**
+   * Until the current statement ends, a duplicate key is thrown only once its other prepares have
+   * ended. One of them may wait for a transaction whose commit gives the statement other rows.
+   */
+  void deferDuplicates();
+
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);
 

@@ -60,6 +60,23 @@ final class ConcurrentKeyTest {
     assertThat(client.queryValue("SELECT n FROM key_counts")).isEqualTo(expectedValue);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      INSERT INTO key_counts VALUES (3, 3); INSERT INTO key_counts VALUES (3, 0) ON CONFLICT (id) DO NOTHING; COMMIT;   00000
+      INSERT INTO key_counts VALUES (3, 3); INSERT INTO key_counts VALUES (3, 0) ON CONFLICT (id) DO NOTHING; ROLLBACK; 23505
+      DELETE FROM key_counts WHERE id = 2;  UPDATE key_counts SET id = 1 WHERE id = 2;                        COMMIT;   00000
+      DELETE FROM key_counts WHERE id = 2;  UPDATE key_counts SET id = 1 WHERE id = 2;                        ROLLBACK; 23505
+      """)
+  void waitsBeforeItReportsADuplicate(String change, String sql, String end, String expectedState) throws SQLException {
+    client.execute("ALTER TABLE key_counts ADD UNIQUE (n); INSERT INTO key_counts VALUES (2, 2)");
+    other.execute("BEGIN; " + change);
+
+    assertThat(PendingStatement.runAfterWait(client, sql, other, end)).isEqualTo(expectedState);
+  }
+
   @Test
   void mergesInOneSnapshotIfItInsertsOtherKeys() throws SQLException {
     other.execute(

@@ -355,6 +355,11 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public void deferDuplicates() {
+    context.getParticipants().setDefersDuplicates(true);
+  }
+
+  @Override
   public void setRestartPoint(Savepoint savepoint) {
     context.getLockWaits().setRestartStatement(((SavedState) savepoint).statementNumber());
   }
@@ -379,6 +384,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void finishStatement() {
     flush();
+    context.findParticipants().ifPresent(participants -> participants.setDefersDuplicates(false));
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
   }
 

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +46,8 @@ final class Participants {
   private final PendingRequests backgroundRequests = new PendingRequests();
   private final PrepareSender sender;
   private final DeferredIndexWrites deferredWrites;
+  private volatile boolean defersDuplicates;
+  private final AtomicReference<@Nullable SqlException> deferredDuplicate = new AtomicReference<>();
   private CompletableFuture<Void> allRollbacks = CompletableFuture.allOf();
 
   private static final class Shard {
@@ -163,8 +166,7 @@ final class Participants {
         .whenComplete(
             (_, cause) -> {
               if (cause != null) {
-                recordDiscard(shard);
-                fail(SqlException.from(cause));
+                recordFailure(shard, SqlException.from(cause));
               }
               // After a failure the encoder may still run, and queue writes to the indexes.
               var _ = write.whenComplete((_, _) -> done.complete(null));
@@ -301,15 +303,30 @@ final class Participants {
   void await(CompletableFuture<Void> future) {
     try {
       Futures.await(future);
+      SqlException duplicate = deferredDuplicate.get();
+      if (duplicate != null) {
+        Futures.await(drain());
+        fail(duplicate);
+      }
     } catch (SqlException e) {
       fail(e);
     }
     checkFailure();
   }
 
+  /** See {@link dev.convoy.cluster.Transaction#deferDuplicates}. */
+  void setDefersDuplicates(boolean isEnabled) {
+    defersDuplicates = isEnabled;
+  }
+
   /** Makes the queued writes stop, and later calls throw {@code cause}, until a rollback. */
   void fail(SqlException cause) {
     requests.abandonRequests(cause);
+  }
+
+  private void clearFailure() {
+    deferredDuplicate.set(null);
+    requests.clearFailure();
   }
 
   void checkFailure() {
@@ -398,7 +415,8 @@ final class Participants {
     Futures.await(drain());
 
     // Cleared first, so that a cancellation ends the wait for the shards.
-    requests.clearFailure();
+    clearFailure();
+    defersDuplicates = false;
     deferredWrites.discardWrites(firstStatement);
     // A rollback that overtook a background write would make that fail.
     awaitBackgroundWrites(_ -> true, false);
@@ -411,7 +429,7 @@ final class Participants {
    * The next statement must call {@link #awaitRollbacks}.
    */
   void discardRejectedWrites(List<Integer> shardIds, int statementNumber) {
-    requests.clearFailure();
+    clearFailure();
     List<ShardCommand> rollback =
         List.of(new ShardCommand.Rollback(transaction, statementNumber, statementNumber));
     for (int shardId : shardIds) {
@@ -593,8 +611,15 @@ final class Participants {
     }
   }
 
-  private synchronized void recordDiscard(Shard shard) {
-    shard.hasDiscardedWrite = true;
+  private void recordFailure(Shard shard, SqlException cause) {
+    synchronized (this) {
+      shard.hasDiscardedWrite = true;
+    }
+    if (defersDuplicates && cause.getState() == SqlState.UNIQUE_VIOLATION) {
+      deferredDuplicate.compareAndSet(null, cause);
+    } else {
+      fail(cause);
+    }
   }
 
   private synchronized void recordPosition(Shard shard, ShardReply.Applied entry) {

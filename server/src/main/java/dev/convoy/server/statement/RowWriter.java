@@ -74,6 +74,9 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     if (write.kind() != BoundStatement.WriteKind.DELETE) {
       target.setChecks(listChecks(table));
     }
+    if (write.deletesRows() && !(target instanceof ResidentTarget)) {
+      context.transaction().deferDuplicates();
+    }
     int keyCount = write.getAddressColumnCount();
     int[] keyColumns = IntStream.range(0, keyCount).toArray();
     int rowEnd =

@@ -1,0 +1,85 @@
+package dev.convoy.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.PendingStatement;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.KnownIssues;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Writes that fail, and store nothing, where PostgreSQL succeeds or has another error. */
+final class KnownWriteIssueTest {
+  private SqlClient client;
+  private SqlClient other;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    client = new SqlClient(TestCluster.getShared().connect(1));
+    other = new SqlClient(TestCluster.getShared().connect(2));
+    client.execute(
+        """
+        CREATE TABLE known_stock (id integer PRIMARY KEY, n integer);
+        CREATE TABLE known_orders (id integer PRIMARY KEY, n integer);
+        INSERT INTO known_stock VALUES (1, 0);
+        INSERT INTO known_orders VALUES (1, 0)""");
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    client.close();
+    other.execute("DROP TABLE IF EXISTS known_stock, known_orders");
+    other.close();
+  }
+
+  @Test
+  void truncatesAfterAnIndexWasCreated() throws Exception {
+    client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE known_orders");
+    other.execute("CREATE INDEX ON known_stock (n)");
+
+    expectOtherState("N36", "TRUNCATE known_stock; COMMIT", "00000");
+  }
+
+  @Test
+  void dropsATableAfterAnUpsertWithoutEffect() throws Exception {
+    client.execute("BEGIN; INSERT INTO known_orders SELECT 2, n FROM known_stock");
+    other.execute("INSERT INTO known_stock VALUES (1, 1) ON CONFLICT DO NOTHING");
+
+    expectOtherState("N36", "DROP TABLE known_stock; COMMIT", "00000");
+  }
+
+  /** In PostgreSQL, the DROP waits for the reader. */
+  @Test
+  void updatesAfterTheMigrationOfATableThatItRead() throws Exception {
+    client.execute("BEGIN; TABLE known_stock");
+    PendingStatement drop = PendingStatement.start(other, "DROP TABLE known_stock", client);
+
+    expectOtherState("N64", "UPDATE known_orders SET n = 1; COMMIT", "00000");
+    drop.awaitSuccess();
+  }
+
+  @Test
+  void insertsAKeyThatAVolatileActionHasFreed() throws Exception {
+    expectOtherState(
+        "batches-7",
+        "INSERT INTO known_stock VALUES (1, 1), (1, 2) ON CONFLICT (id) DO UPDATE SET id = 10 + random() * 1000",
+        "00000");
+  }
+
+  @Test
+  void reportsAConflictForTheUpdateOfAKeyThatItSeesTwice() throws Exception {
+    client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE known_stock");
+    other.execute("DELETE FROM known_stock");
+    client.execute("INSERT INTO known_stock VALUES (1, 1)");
+
+    expectOtherState("N9", "UPDATE known_stock SET n = 2", "40001");
+  }
+
+  private void expectOtherState(String bugId, String sql, String expectedState) throws Exception {
+    String actualState = PendingStatement.start(client, sql, other).awaitSqlState();
+    KnownIssues.expectFailure(bugId, () -> assertThat(actualState).isEqualTo(expectedState));
+  }
+}
