@@ -70,7 +70,8 @@ final class ConcurrentKeyTest {
       DELETE FROM key_counts WHERE id = 2;  UPDATE key_counts SET id = 1 WHERE id = 2;                        COMMIT;   00000
       DELETE FROM key_counts WHERE id = 2;  UPDATE key_counts SET id = 1 WHERE id = 2;                        ROLLBACK; 23505
       """)
-  void waitsBeforeItReportsADuplicate(String change, String sql, String end, String expectedState) throws SQLException {
+  void waitsBeforeItReportsADuplicate(String change, String sql, String end, String expectedState)
+      throws SQLException {
     client.execute("ALTER TABLE key_counts ADD UNIQUE (n); INSERT INTO key_counts VALUES (2, 2)");
     other.execute("BEGIN; " + change);
 

@@ -31,8 +31,14 @@ final class LoadedRowsTest {
   @Test
   void numbersCopiedRowsInInputOrder() throws Exception {
     String input =
-        IntStream.range(0, 200_000).mapToObj(line -> line + "\t" + "c".repeat(30) + "\n").collect(Collectors.joining());
-    client.connection().unwrap(PGConnection.class).getCopyAPI().copyIn("COPY loaded_lines (line, code) FROM STDIN", new StringReader(input));
+        IntStream.range(0, 200_000)
+            .mapToObj(line -> line + "\t" + "c".repeat(30) + "\n")
+            .collect(Collectors.joining());
+    client
+        .connection()
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY loaded_lines (line, code) FROM STDIN", new StringReader(input));
 
     assertThat(
             client.queryValue(
@@ -42,17 +48,20 @@ final class LoadedRowsTest {
 
   @Test
   void buildsAPartialIndexWhosePredicateFailsOnInvisibleRows() throws SQLException {
-    String createIndex = "CREATE INDEX loaded_by_line ON loaded_lines (line) WHERE code::integer > 5";
+    String createIndex =
+        "CREATE INDEX loaded_by_line ON loaded_lines (line) WHERE code::integer > 5";
     client.execute(
         "INSERT INTO loaded_lines SELECT i, i % 10, CASE WHEN i % 20 = 0 THEN 'none' ELSE '7' END FROM generate_series(1, 60000) i");
     client.assertFails("22P02", createIndex);
     client.execute("DELETE FROM loaded_lines WHERE code = 'none'");
     try (SqlClient other = new SqlClient(TestCluster.getShared().connect(2))) {
-      other.execute("BEGIN; INSERT INTO loaded_lines SELECT -i, 0, 'none' FROM generate_series(1, 20000) i");
+      other.execute(
+          "BEGIN; INSERT INTO loaded_lines SELECT -i, 0, 'none' FROM generate_series(1, 20000) i");
 
       client.execute(createIndex);
       client.execute("ANALYZE loaded_lines");
     }
-    assertThat(client.queryValue("SELECT count(*) FROM convoy_index.loaded_by_line")).isEqualTo("57000");
+    assertThat(client.queryValue("SELECT count(*) FROM convoy_index.loaded_by_line"))
+        .isEqualTo("57000");
   }
 }
