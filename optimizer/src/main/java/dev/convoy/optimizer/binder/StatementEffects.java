@@ -23,14 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param writeTarget the table of INSERT, UPDATE, DELETE, MERGE or COPY FROM
  * @param storesRows whether the statement may store what it reads from other relations
  * @param scannedTables the tables whose rows it needs without naming them in a query
- * @param replacedTables the tables whose columns change, or whose storage is replaced
  * @param alteredObjects the objects whose definitions change, and that remain
  */
 public record StatementEffects(
     @Nullable TableDescriptor writeTarget,
     boolean storesRows,
     List<TableDescriptor> scannedTables,
-    List<TableDescriptor> replacedTables,
     List<RelationDescriptor> alteredObjects,
     List<RelationDescriptor> droppedObjects) {
   public static StatementEffects of(Catalog catalog, BoundStatement bound) {
@@ -76,7 +74,7 @@ public record StatementEffects(
   private static final class Collector {
     private final Catalog catalog;
     private final List<TableDescriptor> scannedTables = new ArrayList<>();
-    private final List<TableDescriptor> replacedTables = new ArrayList<>();
+
     private final Map<Long, RelationDescriptor> alteredById = new LinkedHashMap<>();
     private final Map<Long, RelationDescriptor> droppedById = new LinkedHashMap<>();
     private @Nullable TableDescriptor writeTarget;
@@ -91,12 +89,7 @@ public record StatementEffects(
       listAttachedTables(catalog, dropped).forEach(this::addAltered);
       alteredById.keySet().removeAll(droppedById.keySet());
       return new StatementEffects(
-          writeTarget,
-          storesRows,
-          scannedTables,
-          replacedTables,
-          List.copyOf(alteredById.values()),
-          dropped);
+          writeTarget, storesRows, scannedTables, List.copyOf(alteredById.values()), dropped);
     }
 
     void addStatement(BoundStatement bound) {
@@ -128,7 +121,6 @@ public record StatementEffects(
         case BoundStatement.RenameIndex rename -> addAltered(rename.object());
         case BoundStatement.Replace replace -> addAltered(replace.object());
         case BoundStatement.Truncate truncate -> {
-          replacedTables.addAll(truncate.tables());
           truncate.tables().forEach(table -> findRelation(table).ifPresent(this::addAltered));
           truncate.restartedSequences().forEach(this::addAltered);
         }
@@ -149,9 +141,7 @@ public record StatementEffects(
     private void addAlteration(BoundStatement.AlterTable alter) {
       storesRows |= alter.rows() != null;
       scannedTables.add(alter.oldTable());
-      if (alter.rows() != null || !alter.newTable().columns().equals(alter.oldTable().columns())) {
-        replacedTables.add(alter.oldTable());
-      }
+
       findRelation(alter.oldTable()).ifPresent(relation -> addTableParts(relation, alter));
       addStatement(alter.dependents());
       alter.sequences().altered().forEach(this::addAltered);
