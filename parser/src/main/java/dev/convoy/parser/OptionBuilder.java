@@ -1,5 +1,6 @@
 package dev.convoy.parser;
 
+import com.google.common.primitives.Ints;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
@@ -104,6 +105,17 @@ final class OptionBuilder {
     return context == null ? null : getSettingName(context);
   }
 
+  /** As in PostgreSQL, an integer loses its spelling, and any other number its plus sign. */
+  private static String getSettingValue(PostgresParser.OptionValueContext context) {
+    String value = getValue(context);
+    if (context.string() != null || context.label() != null) {
+      return value;
+    }
+    String number = value.startsWith("+") ? value.substring(1) : value;
+    Integer integer = Ints.tryParse(number);
+    return integer == null ? number : integer.toString();
+  }
+
   static Statement.SetSetting buildSetting(PostgresParser.SettingContext context, boolean isLocal) {
     String firstValue = context.optionValue(0).getText();
     boolean isTimeZone = context.ZONE() != null;
@@ -114,7 +126,8 @@ final class OptionBuilder {
         isTimeZone
             ? "timezone"
             : context.ROLE() != null ? "role" : getSettingName(context.settingName());
-    List<String> values = context.optionValue().stream().map(OptionBuilder::getValue).toList();
+    List<String> values =
+        context.optionValue().stream().map(OptionBuilder::getSettingValue).toList();
     String value =
         name.equals("search_path") || name.equals(Statement.CreateFunction.FALLBACK_PATH_SETTING)
             ? NameLists.formatNames(values)

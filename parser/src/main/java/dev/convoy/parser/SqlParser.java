@@ -52,6 +52,7 @@ public final class SqlParser {
           BoundedParser.parse(tokens, PostgresParser::singleStatement).statement();
       if (isNewText) {
         NumberSuffixes.rejectSuffixes(tokens);
+        UnicodeEscapes.rejectIncompleteEscapes(tokens);
         SchemaQualifiers.checkSchemas(context);
         AmbiguousOperands.rejectOperands(BoundedParser.listNodes(context));
       }

@@ -82,7 +82,9 @@ public final class BackupMigration {
                         : definition)
             .map(
                 definition ->
-                    definition.withSql(DefinitionUpgrade.upgradeOperands(definition.sql())))
+                    definition.withSql(
+                        DefinitionUpgrade.upgradeOperands(
+                            DefinitionUpgrade.upgradeEscapes(definition.sql()))))
             .map(RoleUpgrade::omitReservedRole)
             .toList();
     return new BackupManifest(

@@ -9,6 +9,7 @@ import dev.convoy.parser.AmbiguousOperands;
 import dev.convoy.parser.NameLists;
 import dev.convoy.parser.NumberSuffixes;
 import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.UnicodeEscapes;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
 import java.util.ArrayList;
@@ -97,6 +98,11 @@ final class DefinitionUpgrade {
     return upgradeStatements(
         sql,
         statement -> NumberSuffixes.separateSuffixes(SqlParser.replaceInvalidSchemas(statement)));
+  }
+
+  /** See {@link UnicodeEscapes#replaceIncompleteEscapes}. */
+  static String upgradeEscapes(String sql) {
+    return upgradeStatements(sql, UnicodeEscapes::replaceIncompleteEscapes);
   }
 
   /** See {@link AmbiguousOperands#parenthesizeOperands}. */

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.cache;
 
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
@@ -41,6 +42,10 @@ record AggregateFingerprint(List<Object> steps, String timeZone) {
             List.of(
                 scan.table().tableId(),
                 Optional.ofNullable(scan.table().history()),
+                // Equal columns may differ in type, such as in the labels of an enum. This also
+                // covers the
+                // columns that only the scan's filter reads.
+                scan.table().columns().stream().map(ColumnDescriptor::type).toList(),
                 scan.ordinals().subList(0, scan.outputCount()),
                 scan.getOutputColumns().stream().map(rename).toList()));
     for (PlanNode operator : operators) {

@@ -158,6 +158,7 @@ record SortedGroupRows(PagedRows rows, List<Column> layout, int[] starts, Operat
   private final class AccumulatingAggregator implements GroupAggregator {
     private final Accumulator accumulator;
     private final MemoryReservation reservation;
+    private final int[] distinctIndexes;
     private final int[] argumentIndexes;
     private final int filterIndex;
     private final boolean isDistinct;
@@ -175,6 +176,11 @@ record SortedGroupRows(PagedRows rows, List<Column> layout, int[] starts, Operat
       argumentIndexes = ColumnLayout.getIndexes(layout, call.arguments());
       filterIndex = findIndex(call.filter());
       isDistinct = call.isDistinct();
+      distinctIndexes =
+          AggregateRegistry.isDistinctByOrder(
+                  ColumnLayout.getTypes(call.arguments()), call.order().size())
+              ? ColumnLayout.getIndexes(layout, call.order().stream().map(SortKey::column).toList())
+              : argumentIndexes;
       selector = new RowSelector(ColumnLayout.getTypes(call.arguments()));
     }
 
@@ -204,7 +210,7 @@ record SortedGroupRows(PagedRows rows, List<Column> layout, int[] starts, Operat
     }
 
     private boolean haveEqualArguments(int row, int otherRow) {
-      for (int index : argumentIndexes) {
+      for (int index : distinctIndexes) {
         if (!areEqual(index, row, otherRow)) {
           return false;
         }

@@ -20,9 +20,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
@@ -149,15 +147,22 @@ public final class Binder {
     return switch (bound) {
       case BoundQuery query ->
           new StatementDescription(
-              parameters.getTypes(), true, query.columnNames(), query.declaredTypes());
+              parameters.getTypes(),
+              parameters.getInferredDomains(),
+              true,
+              query.columnNames(),
+              query.declaredTypes());
 
       case BoundStatement.Write write ->
           new StatementDescription(
               parameters.getTypes(),
+              parameters.getInferredDomains(),
               !write.returningNames().isEmpty(),
               write.returningNames(),
               write.getDeclaredReturningTypes());
-      default -> new StatementDescription(parameters.getTypes(), false, List.of(), List.of());
+      default ->
+          new StatementDescription(
+              parameters.getTypes(), parameters.getInferredDomains(), false, List.of(), List.of());
     };
   }
 
@@ -438,15 +443,10 @@ public final class Binder {
   static BoundQuery createQuery(BindingContext context, Relation relation) {
     checkDepth(relation.plan(), 1);
     CommonTables.rejectRepeatedDefinitions(context.properties, relation.plan(), false);
-    PlanNode top = relation.plan();
-    while (top instanceof Project project) {
-      top = project.input();
-    }
-    boolean isSorted =
-        relation.order().isEmpty()
-            || (top instanceof Limit limit && limit.order().equals(relation.order()));
     Relation sorted =
-        isSorted ? relation : relation.withPlan(new Sort(relation.plan(), relation.order()));
+        relation.isSorted()
+            ? relation
+            : relation.withPlan(new Sort(relation.plan(), relation.order()));
     PlanNode plan = SideEffects.enforceCalls(context, sorted.createUnorderedPlan(context));
     return new BoundQuery(
         plan, relation.names(), DeclaredModifiers.getDeclaredTypes(context, plan), context.ids);

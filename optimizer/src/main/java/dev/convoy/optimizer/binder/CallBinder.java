@@ -18,6 +18,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.aggregate.AggregateSignature;
+import dev.convoy.types.aggregate.JsonAggregates;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.function.FunctionSignature;
@@ -92,7 +93,7 @@ final class CallBinder {
     if (name.equals("row_to_json")) {
       return jsonCalls.bindRowToJson(call);
     }
-    if (JsonCalls.returnsRows(name)) {
+    if (JsonColumns.returnsRows(name)) {
       throw SqlException.createUnsupported(name + " outside FROM");
     }
     return bindPlainCall(call);
@@ -128,7 +129,8 @@ final class CallBinder {
             : SetFunctions.containsFunction(name)
                 ? bindSetCall(name, arguments)
                 : bindScalarCall(
-                    SequenceCalls.selectFunction(name, scope.block().clause), arguments);
+                    SequenceCalls.selectFunction(name, scope.block().clause),
+                    new DomainArrays(context).convertLiterals(name, arguments));
     if (call.isStar()
         || call.isDistinct()
         || !call.orderBy().isEmpty()
@@ -371,6 +373,14 @@ final class CallBinder {
                   call.isDistinct()
                       ? typedArguments.get(arguments.indexOf(value))
                       : context.coerce(value, signature.orderTypes().get(index))));
+    }
+    boolean isConverted = jsonCalls.hasRowArgument(call) || !converted.equals(arguments);
+    // The keys evaluate the arguments again.
+    if (call.isDistinct()
+        && isConverted
+        && JsonAggregates.containsAggregate(name)
+        && arguments.stream().noneMatch(Expressions::isVolatile)) {
+      typedOrder = jsonCalls.listDistinctKeys(order, arguments);
     }
     if (!call.isDistinct() && AggregateRegistry.isOrderSensitive(name)) {
       Ordering.fromKeys(owner.inputOrder).stream()

@@ -117,12 +117,15 @@ final class ColumnSequences {
   }
 
   void alterIdentity(ColumnDescriptor column, IdentityDefinition identity) {
-    Sequence sequence = getIdentity(column);
-    alteredByColumnName.put(
-        column.name(),
-        sequence.withOptions(
-            SequenceBinder.bindOptions(sequence.options(), listOptions(column, identity)),
-            identity.kind() == IdentityKind.NONE ? sequence.identity() : identity.kind()));
+    Sequence created = createdByColumnName.get(column.name());
+    boolean isNew = created != null && created.identity() != IdentityKind.NONE;
+    Sequence sequence = created != null && isNew ? created : getIdentity(column);
+    (isNew ? createdByColumnName : alteredByColumnName)
+        .put(
+            column.name(),
+            sequence.withOptions(
+                SequenceBinder.bindOptions(sequence.options(), listOptions(column, identity)),
+                identity.kind() == IdentityKind.NONE ? sequence.identity() : identity.kind()));
   }
 
   ColumnDescriptor dropIdentity(ColumnDescriptor column, boolean ifExists) {

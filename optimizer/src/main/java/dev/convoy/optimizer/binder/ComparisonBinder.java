@@ -105,11 +105,13 @@ final class ComparisonBinder {
 
   Expression bindInfix(String symbol, Term left, Term right) {
 
-    if (symbol.equals("||")) {
-      return bindConcatenation(expressions.bindOperands(List.of(left, right)));
-    }
     if (!OPERATORS.containsKey(symbol)) {
-      return context.factory.createCall(symbol, expressions.bindOperands(List.of(left, right)));
+      List<Expression> operands =
+          new DomainArrays(context)
+              .convertLiterals(symbol, expressions.bindOperands(List.of(left, right)));
+      return symbol.equals("||")
+          ? bindConcatenation(operands)
+          : context.factory.createCall(symbol, operands);
     }
 
     if (isWholeRow(left) || isWholeRow(right)) {

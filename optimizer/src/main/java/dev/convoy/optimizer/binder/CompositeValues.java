@@ -17,6 +17,7 @@ import dev.convoy.types.format.RecordFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -42,8 +43,15 @@ final class CompositeValues {
     this.expressions = expressions;
   }
 
-  /** Returns {@code table.*} for a name that is a table and not a column, else {@code term}. */
+  /**
+   * Returns {@code table.*} for a name that is a table and not a column, the column for {@code
+   * alias.*} of a scalar function, and else {@code term}.
+   */
   static Term resolveWholeRow(Scope scope, Term term) {
+    if (term instanceof Term.Star(List<String> qualifier) && qualifier.size() == 1) {
+      Namespace.Field field = scope.findScalarField(qualifier.getFirst());
+      return field == null ? term : new Term.Name(List.of(qualifier.getFirst(), field.name()));
+    }
     return term instanceof Term.Name(List<String> parts)
             && parts.size() == 1
             && scope.findColumn(parts.getFirst()) == null
@@ -67,13 +75,13 @@ final class CompositeValues {
                   .toList());
       case Term.Star star -> {
         List<Expression> fields = scope.resolveRowValues(star.qualifier());
-        if (hasOuterJoin(fields)) {
+        if (hasOuterJoin(fields) || (fields.isEmpty() && scope.hasOuterJoin())) {
           throw SqlException.createUnsupported("a whole-row reference above an outer join");
         }
         yield context.coerce(createRecord(fields), getRowType(star));
       }
-      case Term.FunctionCall call when !JsonCalls.splitMembers(call).isEmpty() ->
-          createRecord(expressions.bindTerms(List.copyOf(JsonCalls.splitMembers(call).values())));
+      case Term.FunctionCall call when JsonColumns.isMemberCall(call) ->
+          createRecord(List.copyOf(new JsonColumns(scope).bindMembers(call).values()));
       case Term.Subquery(Query query) when !scope.block().grouping.isAggregated() ->
           expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
 
@@ -87,6 +95,10 @@ final class CompositeValues {
    */
   Expression bindRowPresence(Term.Star star) {
     List<Expression> fields = scope.resolveRowValues(star.qualifier());
+    if (fields.isEmpty() && scope.hasOuterJoin()) {
+      throw SqlException.createUnsupported(
+          "a whole-row reference without columns above an outer join");
+    }
     if (!hasOuterJoin(fields)) {
       return Constant.TRUE;
     }
@@ -169,8 +181,9 @@ final class CompositeValues {
                   List.of(
                       new Term.NumberLiteral("1"),
                       new Term.FunctionCall("cardinality", call.arguments()))));
-      case Term.FunctionCall call when JsonCalls.splitMembers(call).containsKey(field) ->
-          expressions.bindTerm(requireNonNull(JsonCalls.splitMembers(call).get(field)));
+      case Term.FunctionCall call
+          when JsonColumns.isMemberCall(call) && Set.of("key", "value").contains(field) ->
+          requireNonNull(new JsonColumns(scope).bindMembers(call).get(field));
       default -> throw SqlException.createUnsupported("field selection from a composite value");
     };
   }

@@ -31,7 +31,7 @@ public record ConflictKey(@Nullable String indexName, List<Integer> ordinals) {
     Set<Integer> namedOrdinals =
         onConflict.columnNames().isEmpty()
             ? Set.of()
-            : Set.copyOf(target.getOrdinals(onConflict.columnNames()));
+            : Set.copyOf(target.getOrdinals(onConflict.columnNames().stream().distinct().toList()));
     List<ConflictKey> keys = new ArrayList<>();
     if (!table.primaryKey().isEmpty()
         && (!hasTarget

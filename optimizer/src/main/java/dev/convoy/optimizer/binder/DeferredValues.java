@@ -152,6 +152,16 @@ final class DeferredValues {
                 });
   }
 
+  /** Returns whether {@code expression} or a value that it shares calls a sequence. */
+  boolean containsSequenceCall(Expression expression) {
+    return Expressions.usesSequence(expression)
+        || containsSource(
+            expression,
+            source ->
+                source instanceof DeferredValue.Shared(Expression shared)
+                    && containsSequenceCall(shared));
+  }
+
   private boolean containsSource(Expression expression, Predicate<DeferredValue> predicate) {
     return !sources.isEmpty()
         && Expressions.containsMatch(

@@ -31,6 +31,7 @@ import dev.convoy.types.numeric.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the value expressions of one clause. */
@@ -103,6 +104,10 @@ final class ExpressionBinder {
         yield argument != null ? argument : scope.resolveColumn(parts);
       }
       case Term.Collated(Term operand, String name) -> applyCollation(bindTerm(operand), name);
+      case Term.Star star
+          when CompositeValues.resolveWholeRow(scope, star)
+              instanceof Term.Name(List<String> parts) ->
+          scope.resolveColumn(parts);
       case Term.Star _, Term.Row _ ->
           throw SqlException.createUnsupported("a row value that is neither compared nor printed");
       case Term.FieldSelection selection ->
@@ -286,18 +291,44 @@ final class ExpressionBinder {
         && declaration.type().equals(SqlType.REGTYPE)) {
       context.textNormalizer.recordTypeLiteral(literal, () -> types.findNamedType(literal.value()));
     }
-    Expression value = types.addChecks(bindBaseCast(operand, declaration.type()), declaration);
+    Expression converted = bindBaseCast(operand, declaration);
+    ColumnDescriptor source = context.domainValues.get(converted);
+    // As in PostgreSQL, a value of the domain passes, even if it is the NULL of an outer join.
+    boolean hasDomain = source != null && Objects.equals(source.domainId(), declaration.domainId());
+    Expression value = hasDomain ? converted : types.addChecks(converted, declaration);
     if (declaration.domainId() != null) {
       value =
           value instanceof Column(int id, String name, SqlType type)
               ? new Column(id, name, type)
               : value;
       context.domainValues.put(value, declaration);
+    } else if (source != null && value instanceof Column(int id, String name, SqlType type)) {
+      // A cast to the base type is omitted, but its result has no domain.
+      value = new Column(id, name, type);
     }
     return value;
   }
 
-  private Expression bindBaseCast(Term operand, SqlType type) {
+  /**
+   * Returns whether PostgreSQL reads {@code value} with the input function of a domain, which
+   * refuses a text that a cast would truncate: an untyped parameter, or the text of an array of a
+   * domain.
+   */
+  private boolean isDomainInput(Term operand, Expression value, ColumnDescriptor declaration) {
+    boolean isUntyped = value.type().equals(SqlType.UNKNOWN);
+    if (isUntyped
+        && declaration.domainId() != null
+        && scope.arguments() == null
+        && operand instanceof Term.Parameter(int number)) {
+      context.parameters.recordDomain(number, declaration);
+      return true;
+    }
+    return (isUntyped || TypeCoercion.isString(value.type()))
+        && new DomainArrays(context).isDomainArray(declaration);
+  }
+
+  private Expression bindBaseCast(Term operand, ColumnDescriptor declaration) {
+    SqlType type = declaration.type();
     SqlType elementType = type.elementType();
     if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {
       List<Expression> values =
@@ -319,11 +350,18 @@ final class ExpressionBinder {
         TypeCoercion.isString(type)
             ? new CompositeValues(scope, this).bindPrinted(operand)
             : bindTerm(operand);
+    SqlType target =
+        ZeroBasedArrays.keepLowerBound(value.type(), type).inheritCollation(value.type());
     Expression result =
-        context.coerce(
-            value,
-            ZeroBasedArrays.keepLowerBound(value.type(), type).inheritCollation(value.type()),
-            CoercionContext.EXPLICIT);
+        isDomainInput(operand, value, declaration)
+            ? context.coerce(
+                value.type().equals(SqlType.UNKNOWN)
+                    ? value
+                    : context.coerce(
+                        value, TypeCoercion.removeModifiers(target), CoercionContext.EXPLICIT),
+                target,
+                CoercionContext.ASSIGNMENT)
+            : context.coerce(value, target, CoercionContext.EXPLICIT);
     if (result instanceof Constant) {
       context.declaredValues.add(result);
     } else if (type.getScalarType().precision() >= 0) {

@@ -3,7 +3,6 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
-import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
 import dev.convoy.plan.catalog.RowPolicy;
@@ -25,7 +24,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.function.CoercionContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -106,7 +104,7 @@ final class FromBinder {
                 bindFunction(function, lateralScope.createBlock()),
                 function.call().name(),
                 function.alias());
-        if (source.namespace().fields().size() == 1) {
+        if (source.namespace().fields().size() == 1 && function.columnTypes().isEmpty()) {
           context.scalarFields.addAll(source.namespace().fields());
         }
         yield source;
@@ -332,32 +330,18 @@ final class FromBinder {
     if (inlined != null) {
       return inlined;
     }
-    Map<String, Term> jsonColumns = JsonCalls.splitColumns(function);
+    ExpressionBinder expressions = functionScope.enterClause(Clause.FROM);
+    Map<String, Expression> jsonColumns = new JsonColumns(functionScope).bindColumns(function);
     boolean isParallelUnnest = call.hasBuiltInName("unnest") && call.arguments().size() > 1;
     List<Term> calls =
         isParallelUnnest
             ? call.arguments().stream()
                 .<Term>map(array -> new Term.FunctionCall("unnest", List.of(array)))
                 .toList()
-            : jsonColumns.isEmpty() ? List.of(call) : List.copyOf(jsonColumns.values());
+            : List.of(call);
     List<Expression> values =
-        new ArrayList<>(functionScope.enterClause(Clause.FROM).bindTerms(calls));
-    for (int index = 0; index < function.columnTypes().size(); index++) {
-      TypeName name = function.columnTypes().get(index);
-      UserTypes types = new UserTypes(context);
-      ColumnDescriptor column = types.resolveType(name);
-      // The member for an enum or domain is extracted as text.
-      values.set(
-          index,
-          types.addChecks(
-              context.coerce(
-                  values.get(index),
-                  column.type(),
-                  TypeResolver.isBuiltIn(name) || column.type().isCollatable()
-                      ? CoercionContext.ASSIGNMENT
-                      : CoercionContext.EXPLICIT),
-              column));
-    }
+        new ArrayList<>(
+            jsonColumns.isEmpty() ? expressions.bindTerms(calls) : jsonColumns.values());
     List<String> names =
         new ArrayList<>(
             !jsonColumns.isEmpty()
@@ -450,8 +434,16 @@ final class FromBinder {
       Column leftColumn = getUsingColumn(left, name, "left");
       Column rightColumn = getUsingColumn(right, name, "right");
       context.usedColumns.addAll(List.of(leftColumn, rightColumn));
+      List<Expression> sides = List.of(leftColumn, rightColumn);
+      SqlType commonType = context.factory.getCommonType("JOIN/USING", sides);
+      // The side that supplies the value also supplies the collation.
       List<Expression> unified =
-          context.factory.unify("JOIN/USING", List.of(leftColumn, rightColumn));
+          sides.stream()
+              .map(
+                  side ->
+                      context.coerce(
+                          side, commonType.withCollation(null).inheritCollation(side.type())))
+              .toList();
       equalities.add(
           context.factory.createComparison(ComparisonOperator.EQUAL, leftColumn, rightColumn));
       mergedValues.add(
@@ -463,7 +455,7 @@ final class FromBinder {
                     : unified.getFirst();
             case LEFT -> unified.getFirst();
             case RIGHT -> unified.getLast();
-            case FULL -> new Coalesce(unified);
+            case FULL -> new Coalesce(context.factory.unify("JOIN/USING", sides));
           });
       if (mergedValues.getLast() instanceof Column column
           && column.type().kind() == TypeKind.NUMERIC

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,9 @@ final class GroupingKeys {
 
   /** The COLLATE clauses of each key that is an input column. Binding drops them. */
   private final Map<Column, List<String>> columnCollations = new HashMap<>();
+
+  /** See {@link #listInlinedNames}, for each key that is an input column. */
+  private final Map<Column, List<String>> columnInlinedNames = new HashMap<>();
 
   private final Map<Column, Column> copiedKeys = new LinkedHashMap<>();
   private final Map<Column, List<Column>> primaryKeys = new HashMap<>();
@@ -123,8 +128,11 @@ final class GroupingKeys {
         && (input.containsColumn(column) || columns.contains(column))) {
       List<String> collations =
           SyntaxTrees.streamNodes(term, Term.Collated.class).map(Term.Collated::collation).toList();
+      List<String> inlinedNames = listInlinedNames(term);
       hasRespelledKey |=
-          !collations.equals(columnCollations.computeIfAbsent(column, _ -> collations));
+          !collations.equals(columnCollations.computeIfAbsent(column, _ -> collations))
+              || !inlinedNames.equals(
+                  columnInlinedNames.computeIfAbsent(column, _ -> inlinedNames));
       columns.add(column);
       return column;
     }
@@ -147,6 +155,22 @@ final class GroupingKeys {
     return key;
   }
 
+  /**
+   * Returns the functions and domains in {@code term}, which is bound to a plain column. PostgreSQL
+   * tells such a key from that column.
+   */
+  private static List<String> listInlinedNames(@Nullable Term term) {
+    return Stream.concat(
+            SyntaxTrees.streamNodes(term, Term.FunctionCall.class)
+                .map(Term.FunctionCall::name)
+                .filter(name -> !CallBinder.CAST_NAMES.contains(name)),
+            SyntaxTrees.streamNodes(term, Term.TypeCast.class)
+                .map(Term.TypeCast::type)
+                .filter(type -> !TypeResolver.isBuiltIn(type))
+                .map(TypeName::name))
+        .toList();
+  }
+
   Column addKeyCopy(Column key) {
     Column copy = context.ids.createColumn(key.name(), key.type());
     copiedKeys.put(copy, key);
@@ -162,9 +186,9 @@ final class GroupingKeys {
    * Raises 0A000 if two keys became one, although PostgreSQL's grouping sets may tell them apart.
    */
   void rejectRespelledKeys() {
-    // A grouped primary key makes the column without COLLATE a key too.
+    // A grouped primary key makes the column without COLLATE or a function a key too.
     boolean hasCollatedDependentColumn =
-        columnCollations.entrySet().stream()
+        Stream.concat(columnCollations.entrySet().stream(), columnInlinedNames.entrySet().stream())
             .anyMatch(entry -> !entry.getValue().isEmpty() && isDependent(entry.getKey()));
     if (hasRespelledKey || hasCollatedDependentColumn) {
       throw AmbiguousKeys.createFailure("two spellings of one key");

@@ -9,7 +9,6 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
@@ -84,7 +83,7 @@ final class InsertBinder {
                 values,
                 selectOrdinals(insert.columnNames(), ordinals, QueryBinder.getColumnCount(values)),
                 insert.onConflict() != null)
-            : QueryBinder.bindQuery(writes.scope, query);
+            : computeSequenceCalls(QueryBinder.bindQuery(writes.scope, query));
     List<Expression> row =
         writes.target.completeInsertedRow(
             selectOrdinals(insert.columnNames(), ordinals, source.values().size()),
@@ -95,20 +94,22 @@ final class InsertBinder {
                     && values.rows().stream()
                         .allMatch(terms -> terms.get(index) instanceof Term.DefaultValue));
     boolean numbersRows =
-        !source.order().isEmpty()
-            && row.stream().anyMatch(Expressions::usesSequence)
+        row.stream().anyMatch(Expressions::usesSequence)
             && !(query.body() instanceof Query.ValueRows && query.orderBy().isEmpty());
-    // Rows get their numbers in order. The optimizer would remove a Sort here, but keeps a Limit.
-    return (numbersRows
-            ? source.withPlan(
-                new Limit(
-                    source.plan(),
-                    source.order(),
-                    new Constant(SqlType.BIGINT, Long.MAX_VALUE),
-                    new Constant(SqlType.BIGINT, 0L),
-                    false))
-            : source)
-        .withValues(row);
+    return (numbersRows ? source.enforceOrder() : source).withValues(row);
+  }
+
+  /** The query of an INSERT makes its calls before the defaults do. */
+  private Relation computeSequenceCalls(Relation source) {
+    if (source.values().stream().noneMatch(Expressions::usesSequence)) {
+      return source;
+    }
+    PlanBuilder builder = new PlanBuilder(context, source.plan());
+    List<Expression> values =
+        source.values().stream()
+            .map(value -> Expressions.usesSequence(value) ? builder.computeColumn(value) : value)
+            .toList();
+    return source.withPlan(builder.getPlan()).withValues(values);
   }
 
   static List<Integer> selectOrdinals(
@@ -140,6 +141,15 @@ final class InsertBinder {
         row.add(new Constant(SqlType.BIGINT, (long) rows.size()));
       }
       rows.add(List.copyOf(row));
+    }
+    if (rows.size() == 1 && rows.getFirst().stream().anyMatch(Expressions::usesSequence)) {
+      // The values are left unprojected, so that they and the defaults make their calls in the
+      // order of the table's columns.
+      PlanBuilder builder = PlanBuilder.createSingleRow(context);
+      List<Expression> row =
+          rows.getFirst().stream().limit(columns.size()).map(builder::prepareExpression).toList();
+      return new Relation(
+          builder.getPlan(), columns.stream().map(Column::name).toList(), row, List.of());
     }
     return new Relation(
         QueryBinder.createValues(context, ImmutableLists.concatenate(columns, positions), rows),

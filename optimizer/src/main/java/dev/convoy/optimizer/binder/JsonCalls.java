@@ -1,41 +1,31 @@
 package dev.convoy.optimizer.binder;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
-import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.Term;
-import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.types.ErrorDetail;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.JsonAggregates;
-import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the JSON functions that take or return rows, which have no type of their own here. */
+/** Binds the JSON functions that take rows, which have no type of their own here. */
 final class JsonCalls {
   /** The functions that convert arguments of any type to JSON. */
   private static final Pattern CONVERTING_FUNCTION =
       Pattern.compile("to_jsonb?|array_to_json|jsonb?_(?:build_array|build_object|agg|object_agg)");
 
-  private static final Pattern MEMBER_FUNCTION = Pattern.compile("(jsonb?)_each(?:_text)?");
-  private static final Pattern RECORD_FUNCTION = Pattern.compile("jsonb?_to_record(?:set)?");
-  private static final Pattern ELEMENT_FUNCTION =
-      Pattern.compile("jsonb?_array_elements(?:_text)?");
+  private static final String ROW_FUNCTION_NAME = "convoy_row_to_json";
 
   private final Scope scope;
   private final BindingContext context;
@@ -82,6 +72,52 @@ final class JsonCalls {
         ? context.factory.createCall(
             "#>>", List.of(json, new Constant(SqlType.createArray(SqlType.TEXT), List.of())))
         : json;
+  }
+
+  /**
+   * Returns the sort keys of a JSON aggregate with DISTINCT: those of {@code order}, then the other
+   * {@code arguments}. A row is replaced by its fields, since its JSON text sorts differently.
+   */
+  List<Ordering> listDistinctKeys(List<Ordering> order, List<Expression> arguments) {
+    Map<Expression, Ordering> keys = new LinkedHashMap<>();
+    Stream.concat(
+            order.stream(), arguments.stream().map(value -> new Ordering(value, false, false)))
+        .flatMap(this::splitRowKey)
+        .forEach(key -> keys.putIfAbsent(key.value(), key));
+    return List.copyOf(keys.values());
+  }
+
+  private Stream<Ordering> splitRowKey(Ordering key) {
+    return switch (key.value()) {
+      case Case(List<Expression> operands)
+          when isRowCall(operands.getLast())
+              && operands.getFirst() instanceof IsNull(Expression presence)
+              && operands.size() == 3 ->
+          Stream.concat(
+              Stream.of(
+                  key.withValue(
+                      new Case(
+                          List.of(
+                              new IsNull(presence),
+                              new Constant(SqlType.BOOLEAN, null),
+                              Constant.TRUE)))),
+              splitRowKey(key.withValue(operands.getLast())));
+      // A NULL field is greater than any value, wherever a NULL row sorts.
+      case Call row when isRowCall(row) && row.arguments().size() > 1 ->
+          IntStream.iterate(2, index -> index < row.arguments().size(), index -> index + 2)
+              .mapToObj(
+                  index ->
+                      new Ordering(
+                          context.resolveUnknown(row.arguments().get(index)),
+                          key.isDescending(),
+                          key.isDescending()))
+              .flatMap(this::splitRowKey);
+      default -> Stream.of(key);
+    };
+  }
+
+  private static boolean isRowCall(Expression value) {
+    return value instanceof Call call && call.function().name().equals(ROW_FUNCTION_NAME);
   }
 
   Expression bindRowToJson(Term.FunctionCall call) {
@@ -155,7 +191,7 @@ final class JsonCalls {
         addField(null, bindConvertible(item), arguments);
       }
     }
-    Expression json = context.factory.createCall("convoy_row_to_json", arguments);
+    Expression json = context.factory.createCall(ROW_FUNCTION_NAME, arguments);
     Expression presence =
         row instanceof Term.Star star ? composites.bindRowPresence(star) : Constant.TRUE;
     return presence.equals(Constant.TRUE)
@@ -168,78 +204,5 @@ final class JsonCalls {
     arguments.add(
         new Constant(SqlType.TEXT, name == null ? "f" + (arguments.size() / 2 + 1) : name));
     arguments.add(value);
-  }
-
-  /** Returns whether the function has several result columns. */
-  static boolean returnsRows(String name) {
-    return MEMBER_FUNCTION.matcher(name).matches() || RECORD_FUNCTION.matcher(name).matches();
-  }
-
-  /**
-   * Returns the term of each result column by name; none unless {@code function} is a JSON function
-   * with named columns.
-   */
-  static Map<String, Term> splitColumns(FromItem.TableFunction function) {
-    Term.FunctionCall call = function.call();
-    boolean returnsRecord = RECORD_FUNCTION.matcher(call.name()).matches();
-    if (returnsRecord == function.columnTypes().isEmpty()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR,
-          "a column definition list is "
-              + (returnsRecord ? "required" : "only allowed")
-              + " for functions returning \"record\"");
-    }
-    Map<String, Term> columns = new LinkedHashMap<>(splitMembers(call));
-    Term values = new Term.FunctionCall("convoy_" + call.name(), call.arguments());
-    if (ELEMENT_FUNCTION.matcher(call.name()).matches()) {
-      columns.put("value", call);
-    }
-    for (TypeName type : function.columnTypes()) {
-      String name = requireNonNull(function.alias()).columnNames().get(columns.size());
-      if (columns.put(name, createField(values, name, type)) != null) {
-        throw new SqlException(
-            SqlState.DUPLICATE_COLUMN, "column name \"" + name + "\" specified more than once");
-      }
-    }
-    return columns;
-  }
-
-  /**
-   * Returns the term of each field by name; none unless {@code term} calls a function such as
-   * {@code json_each}.
-   */
-  static Map<String, Term> splitMembers(Term term) {
-    return term instanceof Term.FunctionCall call
-            && !call.hasUserSchema()
-            && MEMBER_FUNCTION.matcher(call.name()).matches()
-        ? ImmutableMap.of(
-            "key",
-            new Term.FunctionCall(
-                MEMBER_FUNCTION.matcher(call.name()).replaceFirst("$1_object_keys"),
-                call.arguments()),
-            "value",
-            new Term.FunctionCall("convoy_" + call.name(), call.arguments()))
-        : Map.of();
-  }
-
-  /**
-   * The caller applies the modifiers of {@code typeName} as an assignment does, since a cast would
-   * truncate text.
-   */
-  private static Term createField(Term object, String name, TypeName typeName) {
-    SqlType type =
-        TypeResolver.isBuiltIn(typeName)
-            ? TypeResolver.resolveType(typeName)
-            : TypeResolver.resolveType(new TypeName("text", List.of(), typeName.isArray()));
-    return new Term.TypeCast(
-        new Term.FunctionCall(
-            type.elementType() == null ? "convoy_json_field" : "convoy_json_array_field",
-            List.of(
-                new Term.Operator("->", List.of(object, new Term.StringLiteral(name))),
-                new Term.BooleanLiteral(
-                    Set.of(SqlType.JSON, SqlType.JSONB).contains(type.getScalarType())))),
-        TypeCoercion.isString(type.getScalarType())
-            ? new TypeName("text", List.of(), typeName.isArray())
-            : typeName);
   }
 }

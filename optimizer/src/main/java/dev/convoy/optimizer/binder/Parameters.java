@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -12,9 +13,11 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -35,6 +38,10 @@ final class Parameters {
   private final Set<Column> typedReferences = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final List<Cast> deferredAssignments = new ArrayList<>();
+
+  /** By index, the domain to which each untyped placeholder is cast. */
+  private final Map<Integer, ColumnDescriptor> inferredDomains = new HashMap<>();
+
   private boolean hasRepeatedPlaceholder;
   private boolean isOrderedInference;
 
@@ -100,7 +107,9 @@ final class Parameters {
     Parameters ordered = createPlaceholders(declaredTypes);
     ordered.isOrderedInference = true;
     var _ = binding.apply(ordered);
-    return binding.apply(createPlaceholders(ordered.types));
+    Parameters typed = createPlaceholders(ordered.types);
+    typed.inferredDomains.putAll(ordered.inferredDomains);
+    return binding.apply(typed);
   }
 
   /**
@@ -150,6 +159,15 @@ final class Parameters {
       }
     }
     return expression;
+  }
+
+  /** Records that the untyped parameter {@code number} has the domain of {@code declaration}. */
+  void recordDomain(int number, ColumnDescriptor declaration) {
+    inferredDomains.putIfAbsent(number - 1, declaration);
+  }
+
+  Map<Integer, ColumnDescriptor> getInferredDomains() {
+    return Map.copyOf(inferredDomains);
   }
 
   /** Raises 42P08 for a second type, unless both hold any text. */

@@ -1,13 +1,16 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +36,32 @@ record Relation(PlanNode plan, List<String> names, List<Expression> values, List
 
   Relation withValues(List<Expression> newValues) {
     return new Relation(plan, names, newValues, order);
+  }
+
+  /**
+   * Returns this relation with a plan that yields its rows in order, for values that call a
+   * sequence. The optimizer would remove a Sort, but keeps a Limit.
+   */
+  Relation enforceOrder() {
+    return isSorted() ? this : withPlan(createFirstRows(plan, order, Long.MAX_VALUE));
+  }
+
+  static Limit createFirstRows(PlanNode input, List<SortKey> order, long rowCount) {
+    return new Limit(
+        input,
+        order,
+        new Constant(SqlType.BIGINT, rowCount),
+        new Constant(SqlType.BIGINT, 0L),
+        false);
+  }
+
+  /** Returns whether the plan yields its rows in {@link #order} without a further Sort. */
+  boolean isSorted() {
+    PlanNode top = plan;
+    while (top instanceof Project project) {
+      top = project.input();
+    }
+    return order.isEmpty() || (top instanceof Limit limit && limit.order().equals(order));
   }
 
   Relation removeOrder() {

@@ -43,10 +43,20 @@ record Scope(
     return new Scope(context, parent, block, newNamespace, commonTables, arguments);
   }
 
+  /** Returns this scope with {@code newArguments} as the values of {@code $n}. */
+  Scope withArguments(List<Expression> newArguments) {
+    return new Scope(context, parent, block, namespace, commonTables, newArguments);
+  }
+
   Scope addCommonTable(String name, CommonTables.Entry entry) {
     Map<String, CommonTables.Entry> entries = new HashMap<>(commonTables);
     entries.put(name, entry);
     return new Scope(context, parent, block, namespace, entries, arguments);
+  }
+
+  /** Returns whether this block or an enclosing one has an outer join. */
+  boolean hasOuterJoin() {
+    return block.hasOuterJoin || (parent != null && parent.hasOuterJoin());
   }
 
   /** Starts binding {@code clause} of this scope's block. */
@@ -79,10 +89,16 @@ record Scope(
   /** Returns the column {@code name}, else the value of the scalar function with that alias. */
   @Nullable Column findColumn(String name) {
     Column column = findField(name);
-    List<Namespace.Field> fields = column == null ? findTable(name) : null;
+    Namespace.Field field = column == null ? findScalarField(name) : null;
+    return field != null ? field.column() : column;
+  }
+
+  /** Returns the result of the scalar function in FROM that has {@code alias}, or null. */
+  Namespace.@Nullable Field findScalarField(String alias) {
+    List<Namespace.Field> fields = findTable(alias);
     return fields != null && fields.size() == 1 && context.scalarFields.contains(fields.getFirst())
-        ? fields.getFirst().column()
-        : column;
+        ? fields.getFirst()
+        : null;
   }
 
   private @Nullable Column findField(String name) {

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.math.LongMath;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.SortItem;
@@ -193,6 +194,9 @@ final class SelectBinder {
     if (expandsAfterDistinct) {
       block.setCalls.addToPlan(builder, null);
     }
+    if (context.hasSequenceCall && !query.withTies()) {
+      orderSequenceCalls(values.subList(0, itemCount), List.copyOf(order), count, offset);
+    }
     addLimit(List.copyOf(order), count, offset, query.withTies());
     // The remaining items are evaluated above the limit, so that their subqueries run only for the
     // rows returned.
@@ -231,6 +235,32 @@ final class SelectBinder {
                         : new Constant(value.type(), null))
             .toList(),
         List.of());
+  }
+
+  /**
+   * Makes the select list call its sequences in {@code order}, whether or not the consumer observes
+   * it. As in PostgreSQL, the rows that a constant {@code offset} skips make their calls too.
+   */
+  private void orderSequenceCalls(
+      List<Expression> values, List<SortKey> order, Expression count, Expression offset) {
+    List<Integer> indexes =
+        IntStream.range(0, values.size())
+            .filter(index -> context.deferredValues.containsSequenceCall(values.get(index)))
+            .boxed()
+            .toList();
+    if (indexes.isEmpty()) {
+      return;
+    }
+    long skippedCount = offset instanceof Constant(_, Long rowCount) ? rowCount : 0;
+    long returnedCount = count instanceof Constant(_, Long rowCount) ? rowCount : Long.MAX_VALUE;
+    if (skippedCount > 0 && returnedCount > 0 && count instanceof Constant) {
+      builder.setPlan(
+          Relation.createFirstRows(
+              builder.getPlan(), order, LongMath.saturatedAdd(skippedCount, returnedCount)));
+      indexes.forEach(index -> computeValue(values, index));
+    } else if (!order.isEmpty() && count.equals(NO_LIMIT) && offset.equals(NO_LIMIT)) {
+      builder.setPlan(Relation.createFirstRows(builder.getPlan(), order, Long.MAX_VALUE));
+    }
   }
 
   /** Replaces {@code values[index]} by a column that holds it. */

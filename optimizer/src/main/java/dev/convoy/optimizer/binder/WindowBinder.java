@@ -308,8 +308,15 @@ final class WindowBinder {
     boolean subtracts =
         bound.kind().equals(WindowFrame.BoundKind.PRECEDING.name())
             != order.getFirst().isDescending();
-    return new RangeFrameBounds(
-            context, key, checkOffset(context.coerce(offset, offsetType)), subtracts)
+    Expression distance = context.coerce(offset, offsetType);
+    if (key.type().equals(SqlType.TIME)) {
+      // As in time + interval, the months and days do not count.
+      Expression days =
+          context.factory.createCall(
+              "date_trunc", List.of(new Constant(SqlType.TEXT, "day"), distance));
+      distance = context.factory.createCall("-", List.of(distance, days));
+    }
+    return new RangeFrameBounds(context, key, checkOffset(distance), subtracts)
         .createBound(isStart != order.getFirst().isDescending());
   }
 

@@ -9,6 +9,19 @@ import java.util.regex.Pattern;
  * than they hold. The text is examined, because binding folds the calls on constants.
  */
 public final class ChangedPredicates {
+  /**
+   * The operations whose results changed with predicate version 3. A pattern or a path that is no
+   * plain literal may have any value.
+   */
+  private static final Pattern CHANGED_TEXT_OPERATION =
+      Pattern.compile(
+          """
+          (?ix)
+            (?:::|\\bAS\\b|\\.)\\s*"?(?:bytea|json\\b|_time\\b|time"?\\s*(?:\\[|ARRAY|without|\\())
+          | (?:\\bILIKE\\b|~~\\*)(?!\\s*'[^']*+'(?!\\s*(?:::|')))
+          | \\#>>?+(?!\\s*'\\{\\w) | :(?:upper|lower): | \\bMSK\\b
+          """);
+
   /** The conversions to a catalog type, whose values changed with predicate version 2. */
   private static final Pattern CATALOG_TYPE_CAST =
       Pattern.compile(
@@ -60,7 +73,13 @@ public final class ChangedPredicates {
       return false;
     }
     if (COMMENT_START.matcher(index.predicateSql()).find()
-        || CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
+        || CHANGED_TEXT_OPERATION.matcher(index.predicateSql()).find()) {
+      return true;
+    }
+    if (Objects.equals(index.predicateVersion(), 2)) {
+      return false;
+    }
+    if (CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
       return true;
     }
     if (index.predicateVersion() != null) {

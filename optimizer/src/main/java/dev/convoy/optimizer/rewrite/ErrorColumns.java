@@ -9,6 +9,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
@@ -165,10 +166,12 @@ public final class ErrorColumns {
     Map<Column, Column> errors = new HashMap<>();
     for (Assignment item : project.assignments()) {
       Expression expression = item.expression();
-      items.add(
-          expression instanceof Column
-              ? item
-              : new Assignment(item.column(), scope.createValue(expression)));
+      Expression value = expression instanceof Column ? expression : scope.createValue(expression);
+      if (Expressions.setsSequence(expression) && !input.rowError().equals(NO_ERROR)) {
+        // A row whose condition has failed only carries its error.
+        value = Predicates.createGuarded(new IsNull(input.rowError()), value);
+      }
+      items.add(new Assignment(item.column(), value));
       Expression error = scope.createError(expression);
       if (!error.equals(NO_ERROR)) {
         Column errorColumn =

@@ -147,7 +147,9 @@ public final class ExpressionSimplifier {
 
   private static boolean testsNull(Expression test, Expression value) {
     return test.equals(new IsNull(value))
-        || (value instanceof Cast cast && testsNull(test, cast.operand()));
+        || (value instanceof Cast cast
+            && !Nullability.canProduceNull(cast)
+            && testsNull(test, cast.operand()));
   }
 
   private Expression simplifyNode(Expression node) {

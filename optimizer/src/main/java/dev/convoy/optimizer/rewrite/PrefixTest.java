@@ -111,6 +111,7 @@ public record PrefixTest(
     return isCall(value, "left")
         || (value instanceof Call call
             && Set.of("substring", "substr").contains(call.function().name())
+            && hasTextOperand(call)
             && call.arguments().get(1) instanceof Constant(_, Long start)
             && start == 1);
   }
@@ -118,6 +119,12 @@ public record PrefixTest(
   private static boolean isCall(Expression expression, String name) {
     return expression instanceof Call call
         && call.function().name().equals(name)
-        && call.arguments().size() == 2;
+        && call.arguments().size() == 2
+        && hasTextOperand(call);
+  }
+
+  /** The functions that test a prefix have no overloads for bytea. */
+  private static boolean hasTextOperand(Call call) {
+    return call.arguments().getFirst().type().kind() != TypeKind.BYTEA;
   }
 }

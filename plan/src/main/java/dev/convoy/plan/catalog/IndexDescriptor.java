@@ -43,7 +43,7 @@ public record IndexDescriptor(
   public static final String STORAGE_SCHEMA = "convoy_index";
 
   /** Increases with each release that changes the result of a function or of an input format. */
-  public static final int PREDICATE_VERSION = 2;
+  public static final int PREDICATE_VERSION = 3;
 
   public IndexDescriptor(
       long tableId,

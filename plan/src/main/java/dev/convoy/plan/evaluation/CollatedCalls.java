@@ -30,7 +30,11 @@ public record CollatedCalls(ExpressionFactory factory) {
           case "lower", "upper", "initcap" -> createUnicodeCall(name, arguments);
           case "~~*", "!~~*" ->
               factory.createPlainCall(
-                  name.replace("*", ""), arguments.stream().map(this::foldCase).toList());
+                  name.replace("*", ""),
+                  // The pattern is text, so a char loses its padding.
+                  List.of(
+                      foldCase(arguments.getFirst()),
+                      createUnicodeCall("lower", List.of(arguments.getLast()))));
           case "ilike_any", "ilike_all" ->
               factory.createPlainCall(
                   name.substring(1),

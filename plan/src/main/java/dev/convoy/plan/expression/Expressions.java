@@ -95,6 +95,17 @@ public final class Expressions {
                 && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME));
   }
 
+  /** Returns whether {@code expression} calls setval, which no rollback undoes. */
+  public static boolean setsSequence(Expression expression) {
+    return containsMatch(
+        expression,
+        node ->
+            node instanceof Call call
+                && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME)
+                && call.arguments().get(1) instanceof Constant(_, String name)
+                && name.equals("setval"));
+  }
+
   public static boolean hasSideEffect(Expression expression) {
     return containsMatch(expression, Expressions::isSideEffectCall);
   }

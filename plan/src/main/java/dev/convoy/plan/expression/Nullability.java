@@ -13,6 +13,11 @@ public final class Nullability {
 
   private Nullability() {}
 
+  /** Returns whether {@code cast} can be NULL for a value: the time of an infinite timestamp is. */
+  public static boolean canProduceNull(Cast cast) {
+    return cast.type().kind() == TypeKind.TIME;
+  }
+
   /**
    * Returns whether {@code expression} is never NULL, given that {@code nonNullColumns} are not.
    */
@@ -27,8 +32,7 @@ public final class Nullability {
       case Call call ->
           (TOTAL_FUNCTIONS.contains(call.function().name()) || Placeholders.isPlaceholder(call))
               && areNonNull(call.arguments(), nonNullColumns);
-      // The time of an infinite timestamp is NULL.
-      case Cast cast when cast.type().kind() == TypeKind.TIME -> false;
+      case Cast cast when canProduceNull(cast) -> false;
       case Cast _, And _, Or _, Not _ -> areNonNull(expression.getOperands(), nonNullColumns);
       case InList list ->
           isNonNull(list.operand(), nonNullColumns) && areNonNull(list.values(), nonNullColumns);

@@ -34,6 +34,9 @@ final class ChunkParser {
   private final RowAssembler rows;
   private boolean scansPlainRows;
 
+  /** Whether the tokenizer's current row is a data row that has not been parsed. */
+  private boolean hasPendingRow;
+
   ChunkParser(
       BoundStatement.CopyFrom copy,
       CopyOptions options,
@@ -139,6 +142,10 @@ final class ChunkParser {
 
   /** Skips blank lines, except for a single column, where a blank line is a value. */
   private boolean readRow() {
+    if (hasPendingRow) {
+      hasPendingRow = false;
+      return true;
+    }
     while (tokenizer.readRow()) {
       if (parsers.length == 1 || !tokenizer.isBlankLine()) {
         return true;
@@ -151,15 +158,12 @@ final class ChunkParser {
     try {
       if (isNull(field)) {
         appendNull(field);
-      } else if (options.encoding().equals(UTF_8)) {
+      } else {
         parsers[field].parseValue(
             tokenizer.getBytes(),
             tokenizer.getStart(field),
             tokenizer.getLength(field),
             fieldVectors[field]);
-      } else {
-        byte[] converted = tokenizer.getText(field).getBytes(UTF_8);
-        parsers[field].parseValue(converted, 0, converted.length, fieldVectors[field]);
       }
     } catch (SqlException exception) {
       String hint = "";
@@ -196,10 +200,18 @@ final class ChunkParser {
     List<String> actual =
         IntStream.range(0, tokenizer.getFieldCount()).mapToObj(tokenizer::getText).toList();
     List<String> expected = fieldColumns.stream().map(ColumnDescriptor::name).toList();
+    boolean namesColumns =
+        Set.copyOf(normalizeNames(actual)).equals(Set.copyOf(normalizeNames(expected)));
+    if (tokenizer.getRowLine() > 1
+        && !namesColumns
+        && options.header() != CopyOptions.Header.MATCH) {
+      // As in PostgreSQL, the blank first line was the header.
+      hasPendingRow = true;
+      scansPlainRows = false;
+      return;
+    }
     boolean isReordered =
-        !hasColumnList
-            && !normalizeNames(actual).equals(normalizeNames(expected))
-            && Set.copyOf(normalizeNames(actual)).equals(Set.copyOf(normalizeNames(expected)));
+        !hasColumnList && namesColumns && !normalizeNames(actual).equals(normalizeNames(expected));
     if (isReordered || (options.header() == CopyOptions.Header.MATCH && !actual.equals(expected))) {
       throw new CopyException(
           SqlState.BAD_COPY_FILE_FORMAT,

@@ -114,7 +114,7 @@ final class ChunkReader {
     return rowEnd;
   }
 
-  private static boolean isEscaped(byte[] bytes, int position) {
+  static boolean isEscaped(byte[] bytes, int position) {
     int first = position;
     while (first > 0 && bytes[first - 1] == '\\') {
       first--;

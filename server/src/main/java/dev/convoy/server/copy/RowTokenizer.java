@@ -1,11 +1,15 @@
 package dev.convoy.server.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
 
 /** Splits the rows of a chunk into fields. Quotes and escapes are removed in place. */
 final class RowTokenizer {
   private static final int MAX_FIELD_COUNT = 4096;
+  private static final String DATA_AFTER_MARKER = "data follows the end-of-copy marker \\.";
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   private final CopyOptions options;
   private final byte[] nullBytes;
@@ -24,7 +28,7 @@ final class RowTokenizer {
 
   RowTokenizer(CopyOptions options) {
     this.options = options;
-    nullBytes = options.nullText().getBytes(options.encoding());
+    nullBytes = options.nullText().getBytes(UTF_8);
     specials =
         new ByteSearch(options.delimiter(), '\n', '\r', options.isCsv() ? options.quote() : '\\');
     quotedSpecials = new ByteSearch(options.quote(), options.escape(), '\n', '\n');
@@ -35,6 +39,43 @@ final class RowTokenizer {
     position = chunk.start;
     limit = chunk.end;
     lineCount = 0;
+    if (!options.encoding().equals(UTF_8)) {
+      convertToUtf8();
+    }
+    if (!options.isCsv()) {
+      removeEndMarker();
+    }
+  }
+
+  /** As in PostgreSQL, the conversion comes first, so an escape denotes a byte of UTF-8. */
+  private void convertToUtf8() {
+    String text = new String(bytes, position, limit - position, options.encoding());
+    int undefinedIndex = text.indexOf(REPLACEMENT_CHARACTER);
+    if (undefinedIndex >= 0) {
+      // The supported encodings have one byte for each character.
+      throw new CopyException(
+          SqlState.UNTRANSLATABLE_CHARACTER,
+          (int) text.substring(0, undefinedIndex + 1).lines().count(),
+          null,
+          "the byte 0x%02x is no character of the encoding %s"
+              .formatted(bytes[position + undefinedIndex], options.encoding()));
+    }
+    byte[] converted = text.getBytes(UTF_8);
+    // ByteSearch reads past the end.
+    bytes = Arrays.copyOf(converted, converted.length + Long.BYTES);
+    position = 0;
+    limit = converted.length;
+  }
+
+  /** In the text format, the end-of-copy marker may directly follow the last value. */
+  private void removeEndMarker() {
+    int last = limit - 1;
+    while (last > position && isLineBreak(bytes[last])) {
+      last--;
+    }
+    if (last > position && bytes[last] == '.' && ChunkReader.isEscaped(bytes, last)) {
+      limit = last - 1;
+    }
   }
 
   /** Advances to the next row, or returns false at the end of the chunk. */
@@ -94,7 +135,7 @@ final class RowTokenizer {
   }
 
   String getText(int field) {
-    return new String(bytes, starts[field], getLength(field), options.encoding());
+    return new String(bytes, starts[field], getLength(field), UTF_8);
   }
 
   /** Returns the line of the chunk on which the row starts. */
@@ -118,7 +159,7 @@ final class RowTokenizer {
       end++;
     }
     if (end < limit) {
-      throw createFormatError("data follows the end-of-copy marker \\.");
+      throw createFormatError(DATA_AFTER_MARKER);
     }
     return true;
   }
@@ -232,6 +273,7 @@ final class RowTokenizer {
       case 'r' -> '\r';
       case 't' -> '\t';
       case 'v' -> 0x0B;
+      case '.' -> throw createFormatError(DATA_AFTER_MARKER);
       case 'x' ->
           position < limit && Character.digit(bytes[position], 16) >= 0 ? readNumber(16, 2) : value;
       default -> value;

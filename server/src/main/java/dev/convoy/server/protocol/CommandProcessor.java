@@ -328,7 +328,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       throw failure;
     }
     ParsedStatement parsed = query.getParsed();
-    if (parsed != null && parsed.statement() instanceof Statement.Select) {
+    portal.setBindContext(session.getFormatContext());
+    if (parsed != null && Session.isStartedAtBind(parsed.statement())) {
       // A query takes its snapshot now. It starts to run with the first Execute.
       var _ = session.startPortal(portal, Successor.UNKNOWN);
       pendingParse = null;
@@ -466,7 +467,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     if (message.readCharacter() == 'S') {
       session.getObjects().removePreparedQuery(Strings.truncateName(message.readString()));
     } else {
-      session.getObjects().closePortal(Strings.truncateName(message.readString()));
+      session.getObjects().closeCursor(Strings.truncateName(message.readString()));
     }
     writer.writeEmpty('3');
   }

@@ -32,7 +32,9 @@ record CursorRunner(Session session, SessionObjects objects, TransactionState tr
     BatchSource source =
         fetch.rowCount() == 0
             ? cursor.fetchCurrentRow()
-            : cursor.fetchRows(fetch.rowCount(), false);
+            : fetch.isMove()
+                ? cursor.fetchRows(fetch.rowCount(), false)
+                : cursor.startFetch(fetch.rowCount());
     if (!fetch.isMove()) {
       return new StatementResult.Rows(
           rows.columns(), source, rows.objectNames(), rowCount -> "FETCH " + rowCount);
@@ -49,7 +51,7 @@ record CursorRunner(Session session, SessionObjects objects, TransactionState tr
       objects.closeAllPortals();
     } else {
       var _ = objects.getPortal(name);
-      objects.closePortal(name);
+      objects.closeCursor(name);
     }
   }
 }

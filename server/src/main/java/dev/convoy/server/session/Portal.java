@@ -8,6 +8,7 @@ import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
@@ -42,6 +43,11 @@ public final class Portal implements AutoCloseable {
   private List<Portal> followingWrites = List.of();
   private @Nullable StatementTrace trace;
 
+  /** The last FETCH from this cursor, unless all rows of the cursor have been read. */
+  private @Nullable CursorFetch lastFetch;
+
+  private @Nullable EvaluationContext bindContext;
+
   /**
    * {@code binaryColumns} is empty for all text, or has one element for all columns or one for
    * each.
@@ -62,6 +68,15 @@ public final class Portal implements AutoCloseable {
 
   List<Constant> getParameters() {
     return parameters;
+  }
+
+  /** Sets the context in which the untyped parameters denote their values. */
+  public void setBindContext(EvaluationContext context) {
+    bindContext = context;
+  }
+
+  @Nullable EvaluationContext getBindContext() {
+    return bindContext;
   }
 
   /** Announces that {@code writes} run directly after this portal, unless an error comes first. */
@@ -168,6 +183,7 @@ public final class Portal implements AutoCloseable {
   /** Returns the row that was fetched last, unless the portal is before or after all rows. */
   BatchSource fetchCurrentRow() {
     activate();
+    completeFetch();
     return BatchSource.of(
         batch == null || batchOffset == 0
             ? List.of()
@@ -181,6 +197,7 @@ public final class Portal implements AutoCloseable {
   public BatchSource fetchRows(long maxRowCount, boolean isLastFetch) {
     StatementResult.Rows rows = (StatementResult.Rows) requireNonNull(result);
     activate();
+    completeFetch();
     return new BatchSource() {
       private long remainingCount = maxRowCount;
 
@@ -204,9 +221,33 @@ public final class Portal implements AutoCloseable {
     };
   }
 
+  /** Returns the next {@code maxRowCount} rows, which no later use of this cursor changes. */
+  BatchSource startFetch(long maxRowCount) {
+    CursorFetch fetch = new CursorFetch(fetchRows(maxRowCount, false), requireNonNull(memory));
+    lastFetch = fetch;
+    return fetch;
+  }
+
+  private void completeFetch() {
+    if (lastFetch != null) {
+      lastFetch.complete();
+      lastFetch = null;
+    }
+  }
+
+  /** Call before the client closes this cursor, so that a suspended FETCH keeps its rows. */
+  void prepareClose() {
+    if (lastFetch != null && !lastFetch.isClosed()) {
+      completeFetch();
+    }
+  }
+
   @Override
   public void close() {
     isClosed = true;
+    if (lastFetch != null) {
+      lastFetch.abort();
+    }
     reserveRows(0);
     if (result instanceof StatementResult.Rows rows) {
       rows.source().close();
@@ -225,6 +266,7 @@ public final class Portal implements AutoCloseable {
       batch = rows.source().readBatch();
       batchOffset = 0;
       if (batch == null) {
+        lastFetch = null;
         close();
         return null;
       }
@@ -236,7 +278,7 @@ public final class Portal implements AutoCloseable {
         : copyRows(batch, batchOffset - rowCount, rowCount);
   }
 
-  private static Batch copyRows(Batch source, int offset, int rowCount) {
+  static Batch copyRows(Batch source, int offset, int rowCount) {
     BatchBuilder slice = new BatchBuilder(source.getTypes());
     slice.appendRange(source, offset, rowCount);
     return slice.toBatch();

@@ -16,6 +16,7 @@ import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -30,6 +31,7 @@ public final class PreparedQuery {
   private final boolean hasRepeatedParameter;
   private DeclaredParameters declaredParameters = new DeclaredParameters(List.of());
   private List<SqlType> parameterTypes;
+  private Map<Integer, ColumnDescriptor> inferredDomains = Map.of();
   private @Nullable ResultColumns describedColumns;
   private @Nullable EvaluationContext definitionContext;
   private @Nullable ParsedStatement withAbsoluteLiterals;
@@ -54,9 +56,14 @@ public final class PreparedQuery {
     this.declaredParameters = declaredParameters;
   }
 
-  /** Returns the declaration of the parameter at {@code index} if it names a domain. */
+  /**
+   * Returns the declaration of the parameter at {@code index} if it names a domain, or if that is
+   * its inferred type.
+   */
   public Optional<ColumnDescriptor> findDomainDeclaration(int index) {
-    return declaredParameters.findDomainDeclaration(index);
+    return declaredParameters
+        .findDomainDeclaration(index)
+        .or(() -> Optional.ofNullable(inferredDomains.get(index)));
   }
 
   public int getParameterCount() {
@@ -162,6 +169,10 @@ public final class PreparedQuery {
 
   void setParameterTypes(StatementDescription description) {
     parameterTypes = description.parameterTypes();
+    // Only the first description infers types.
+    if (inferredDomains.isEmpty()) {
+      inferredDomains = description.inferredDomains();
+    }
   }
 
   /** Raises 0A000 if the client may have been told other column names or types before. */

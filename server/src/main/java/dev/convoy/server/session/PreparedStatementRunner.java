@@ -10,6 +10,7 @@ import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,6 +47,28 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
     return query.getStatementForZone(
         session.getSettings().getValue(Setting.TIME_ZONE),
         context -> makeLiteralsAbsolute(query, context));
+  }
+
+  /** Returns the parameters of {@code portal}, whose times ignore a SET TIME ZONE after Bind. */
+  List<Constant> getExecutableParameters(Portal portal) {
+    List<Constant> parameters = portal.getParameters();
+    EvaluationContext context = portal.getBindContext();
+    if (context == null
+        || context.timeZone().equals(session.getSettings().getValue(Setting.TIME_ZONE))
+        || parameters.stream().noneMatch(value -> value.type().equals(SqlType.UNKNOWN))) {
+      return parameters;
+    }
+    var _ = session.analyzeQuery(portal.getQuery());
+    return IntStream.range(0, parameters.size())
+        .mapToObj(
+            index -> {
+              SqlType type = portal.getQuery().getParameterType(index);
+              return type.getScalarType().equals(SqlType.TIMESTAMPTZ)
+                      && parameters.get(index) instanceof Constant(_, String text)
+                  ? new Constant(type, TextFormat.parse(type, text, context))
+                  : parameters.get(index);
+            })
+        .toList();
   }
 
   private ParsedStatement makeLiteralsAbsolute(PreparedQuery query, EvaluationContext context) {

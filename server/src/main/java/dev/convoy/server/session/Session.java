@@ -128,6 +128,8 @@ public final class Session implements AutoCloseable {
 
   /** Returns the value of a parameter in the text format. */
   public Constant parseValue(SqlType type, String text) {
+    // The text 'now' denotes the start of the transaction that Bind begins.
+    transactions.startStatement(SessionActivity.toMicroseconds(Instant.now()));
     return type.hasObjectNames()
             || (type.getScalarType().equals(SqlType.NAME) && Strings.isLongName(text))
         ? withBinder(binder -> binder.evaluateArgument(new Term.StringLiteral(text), type))
@@ -250,6 +252,11 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@code statement} is a query whose start has no effect. */
+  public static boolean isStartedAtBind(Statement statement) {
+    return statement instanceof Statement.Select select && !SetConfigRunner.canRun(select);
+  }
+
   /** Runs the statement of {@code portal} up to its first row, unless that has been done. */
   public StatementResult startPortal(Portal portal, Successor successor) {
     ParsedStatement parsed = requireNonNull(portal.getQuery().getParsed());
@@ -261,12 +268,21 @@ public final class Session implements AutoCloseable {
       result = runTraced(portal, trace, successor);
       portal.setResult(result, trace, memory, () -> node.pausedResults().addResult(trace));
       if (result instanceof StatementResult.Rows rows && rows.copyFormatters() == null) {
-        portal.checkResultColumns(rows.columns());
+        checkResultColumns(portal, rows.columns());
       }
     } else {
       activity.resumeTrace(portal.getTrace());
     }
     return result;
+  }
+
+  /** The columns of EXECUTE must also be those of the statement that it names. */
+  private void checkResultColumns(Portal portal, ResultColumns columns) {
+    if (requireNonNull(portal.getQuery().getParsed()).statement()
+        instanceof Statement.Execute execute) {
+      objects.getPreparedQuery(execute.name()).checkResultColumns(columns);
+    }
+    portal.checkResultColumns(columns);
   }
 
   /** Call when a message or a statement has succeeded: its portals outlive a later failure. */
@@ -394,7 +410,7 @@ public final class Session implements AutoCloseable {
       return setResult;
     }
     ParsedStatement parsed = preparedRunner.getExecutableStatement(portal.getQuery());
-    List<Constant> parameters = portal.getParameters();
+    List<Constant> parameters = preparedRunner.getExecutableParameters(portal);
     return switch (parsed.statement()) {
       case Statement.Select select when SetConfigRunner.canRun(select) ->
           runSetConfig(select, parameters, trace);
@@ -434,7 +450,7 @@ public final class Session implements AutoCloseable {
               preparedRunner.evaluateArguments(execute),
               trace,
               successor,
-              portal::checkResultColumns);
+              columns -> checkResultColumns(portal, columns));
       case Statement.Deallocate deallocate -> preparedRunner.deallocateStatement(deallocate.name());
       case Statement.DeclareCursor declare ->
           runCommand(

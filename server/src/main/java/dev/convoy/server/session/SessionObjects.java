@@ -96,6 +96,15 @@ public final class SessionObjects {
     return portal;
   }
 
+  /** Closes a portal at the client's request. A suspended FETCH from it keeps its rows. */
+  public void closeCursor(String name) {
+    Portal portal = portals.get(name);
+    if (portal != null) {
+      portal.prepareClose();
+    }
+    closePortal(name);
+  }
+
   public void closePortal(String name) {
     publishedPortalNames.remove(name);
     Portal portal = portals.remove(name);

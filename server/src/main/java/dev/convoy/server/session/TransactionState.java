@@ -357,7 +357,13 @@ final class TransactionState {
 
   void releaseSavepoint(String name) {
     checkInBlock("RELEASE SAVEPOINT");
-    removeSavepointsFrom(findSavepoint(name));
+    int index = findSavepoint(name);
+    // Unlike the other settings, READ ONLY ends with the savepoint in which it was set.
+    Setting readOnly = Setting.TRANSACTION_READ_ONLY;
+    if (settings.isEnabled(readOnly) && !savepoints.get(index).settings().isEnabled(readOnly)) {
+      settings = settings.withValue(readOnly, "off");
+    }
+    removeSavepointsFrom(index);
   }
 
   void rollBackToSavepoint(String name) {

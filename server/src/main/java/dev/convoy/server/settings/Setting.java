@@ -73,7 +73,7 @@ public enum Setting {
   CHECK_FUNCTION_BODIES("check_function_bodies", "on", Setting::normalizeBoolean),
   ROW_SECURITY("row_security", "on", Setting::normalizeBoolean),
   JIT("jit", "off", Setting::normalizeBoolean),
-  BYTEA_OUTPUT("bytea_output", "hex", oneOf("hex", "escape")),
+  BYTEA_OUTPUT("bytea_output", "hex", onlyMatching("hex", "hex")),
   XML_OPTION("xmloption", "content", oneOf("content", "document")),
   DEFAULT_TABLESPACE("default_tablespace", "", value -> value),
   DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", value -> value),

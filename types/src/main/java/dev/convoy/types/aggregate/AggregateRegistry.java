@@ -79,6 +79,14 @@ public final class AggregateRegistry {
     return isOrderedSet(name) || isOrderSensitive(name);
   }
 
+  /**
+   * Returns whether DISTINCT compares only the sort keys of a call. A json argument has no
+   * equality, so the binder passes the values from which it was converted as the keys.
+   */
+  public static boolean isDistinctByOrder(List<SqlType> argumentTypes, int sortKeyCount) {
+    return sortKeyCount > 0 && argumentTypes.equals(List.of(SqlType.JSON));
+  }
+
   /** Returns whether the result depends on the order of the input rows. */
   public static boolean isOrderSensitive(String name) {
     return name.equals("string_agg")
@@ -218,6 +226,9 @@ public final class AggregateRegistry {
     if (name.equals("mode")) {
       return new AggregateSignature(name, types, orderTypes, valueType);
     }
+    if (name.equals("percentile_cont") && valueType.kind() == TypeKind.TIME) {
+      valueType = SqlType.INTERVAL;
+    }
     if (name.equals("percentile_cont") && valueType.kind() != TypeKind.INTERVAL) {
       if (!isCoercibleToDouble(valueType)) {
         return null;
@@ -299,7 +310,9 @@ public final class AggregateRegistry {
     List<SqlType> types = new ArrayList<>(signature.argumentTypes());
     types.addAll(signature.orderTypes());
     List<AggregateOrder> completeOrder = new ArrayList<>(order);
-    for (int i = 0; isDistinct && i < signature.argumentTypes().size(); i++) {
+    boolean comparesArguments =
+        isDistinct && !isDistinctByOrder(signature.argumentTypes(), order.size());
+    for (int i = 0; comparesArguments && i < signature.argumentTypes().size(); i++) {
       completeOrder.add(new AggregateOrder(i, false, false));
     }
     GroupFinisher finisher =

@@ -40,6 +40,10 @@ final class DateTimeParser {
               + "(?:\\s*+(?<era>bc|ad))?");
   private static final Pattern CLOCK_START =
       Pattern.compile("t?(?:\\d++:|\\d{4}(?:\\d\\d)?(?!\\d|[-/.]\\w++[-/.]))");
+
+  /** PostgreSQL reads a time after a date only if no T separates them. */
+  private static final Pattern ISO_TIMESTAMP_START = Pattern.compile("\\d++-\\d++-\\d++t");
+
   private static final int MAX_LENGTH = 128;
 
   private DateTimeParser() {}
@@ -244,6 +248,9 @@ final class DateTimeParser {
     }
     if (input.equals("now")) {
       return Timestamps.getTime(parse(SqlType.TIMESTAMP, input, context));
+    }
+    if (ISO_TIMESTAMP_START.matcher(input).lookingAt()) {
+      throw TextFormat.createSyntaxError(SqlType.TIME, text);
     }
     return parseFields(
         SqlType.TIME,

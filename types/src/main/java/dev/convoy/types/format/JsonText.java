@@ -14,6 +14,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.numeric.Decimals;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class JsonText {
 
   /** Returns {@code json}. Raises 22P02 unless it is one JSON value. */
   public static String validate(String json) {
+    checkEscapes(json);
     return readDocument(
         json,
         parser -> {
@@ -56,9 +58,23 @@ public final class JsonText {
   }
 
   public static Jsonb parse(String json) {
+    checkEscapes(json);
     // The parser has a copy of the text, and another of its current token.
     try (JsonbBuilder builder = new JsonbBuilder(4L * json.length())) {
       return readDocument(json, parser -> readJsonb(parser, builder));
+    }
+  }
+
+  /** Jackson takes the low byte of any character for a digit of a Unicode escape. */
+  private static void checkEscapes(String json) {
+    for (int index = json.indexOf('\\'); index >= 0; index = json.indexOf('\\', index + 2)) {
+      int end = json.startsWith("u", index + 1) ? Math.min(json.length(), index + 6) : 0;
+      for (int digitIndex = index + 2; digitIndex < end; digitIndex++) {
+        if (!HexFormat.isHexDigit(json.charAt(digitIndex))) {
+          throw new SqlException(
+              SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json");
+        }
+      }
     }
   }
 

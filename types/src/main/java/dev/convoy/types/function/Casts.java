@@ -124,12 +124,16 @@ public final class Casts {
         arguments,
         true,
         call ->
-            target.kind() == TypeKind.TIME
-                    && call.getValue(0) instanceof Long timestamp
-                    && Timestamps.isInfinite(timestamp)
+            isTimeOfInfinity(call.getValue(0), target)
                 ? null
                 : convertValue(requireNonNull(call.getValue(0)), source, target, mode, call),
         createFastPath(source, target, arguments));
+  }
+
+  private static boolean isTimeOfInfinity(@Nullable Object value, SqlType target) {
+    return target.kind() == TypeKind.TIME
+        && value instanceof Long timestamp
+        && Timestamps.isInfinite(timestamp);
   }
 
   private static Arguments createArguments(
@@ -173,7 +177,14 @@ public final class Casts {
             mode,
             call);
       }
-      return TextFormat.parse(target, value.toString(), call.getContext());
+      // The input of these types keeps white space, and so the padding of a char.
+      boolean keepsPadding =
+          source.kind() == TypeKind.CHAR
+              && (target.kind() == TypeKind.BYTEA || target.kind() == TypeKind.JSON);
+      return TextFormat.parse(
+          target,
+          keepsPadding ? Strings.pad(value.toString(), source) : value.toString(),
+          call.getContext());
     }
     if (value instanceof Jsonb jsonb && target.kind() != TypeKind.JSONB) {
       return convertJsonb(jsonb, target, mode, call);
@@ -192,7 +203,7 @@ public final class Casts {
               .stream()
                   .map(
                       element ->
-                          element == null
+                          element == null || isTimeOfInfinity(element, target.getScalarType())
                               ? null
                               : convertValue(
                                   element,

@@ -114,7 +114,8 @@ final class JsonAccessors {
             resultType,
             types,
             call -> {
-              Object value = getDocument(call);
+              Object value =
+                  getDocument(call) instanceof String json ? trimJson(json) : getDocument(call);
               for (JsonStep step : pathReader.apply(call)) {
                 value = value == null ? null : findChild(value, step);
               }
@@ -185,6 +186,12 @@ final class JsonAccessors {
         .markFailing();
   }
 
+  /** Removes the white space around a value. PostgreSQL keeps that before a scalar. */
+  private static String trimJson(String json) {
+    Kind kind = getKind(json);
+    return kind == Kind.OBJECT || kind == Kind.ARRAY ? json.strip() : json.stripTrailing();
+  }
+
   private static Object getDocument(Arguments call) {
     return requireNonNull(call.getValue(0));
   }
@@ -248,7 +255,16 @@ final class JsonAccessors {
   private static @Nullable Object convertToTextArray(Arguments call) {
     Object document = getDocument(call);
     if (getKind(document) == Kind.ARRAY) {
-      return listValues(document).stream().map(element -> convertField(element, call)).toList();
+      List<?> elements = listValues(document);
+      // As in PostgreSQL, the first element decides the number of dimensions.
+      if (elements.isEmpty() || getKind(elements.getFirst()) != Kind.ARRAY) {
+        return elements.stream().map(element -> convertField(element, call)).toList();
+      }
+      if (elements.stream()
+          .allMatch(element -> getKind(element) == Kind.ARRAY && listValues(element).isEmpty())) {
+        return List.of();
+      }
+      throw SqlException.createUnsupported("a multidimensional array");
     }
     if (getKind(document) == Kind.OBJECT) {
       throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "expected JSON array");

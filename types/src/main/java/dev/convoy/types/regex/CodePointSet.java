@@ -48,8 +48,11 @@ final class CodePointSet {
     return switch (name) {
       case "alnum", "alpha", "word" ->
           Character.isAlphabetic(codePoint) || Character.isDigit(codePoint);
-      case "lower" -> Character.isLowerCase(codePoint);
-      case "upper" -> Character.isUpperCase(codePoint);
+      // As in glibc, a titlecase letter is in the classes that its case mappings imply.
+      case "lower" ->
+          Character.isLowerCase(codePoint) || Character.toUpperCase(codePoint) != codePoint;
+      case "upper" ->
+          Character.isUpperCase(codePoint) || Character.toLowerCase(codePoint) != codePoint;
       case "space" -> Character.isWhitespace(codePoint);
       case "print" -> Character.isDefined(codePoint) && !Character.isISOControl(codePoint);
       case "graph" -> isInUnicodeClass("print", codePoint) && !isInUnicodeClass("space", codePoint);

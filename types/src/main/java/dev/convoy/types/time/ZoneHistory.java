@@ -46,7 +46,9 @@ public final class ZoneHistory {
     long transition = findNextTransition(zone, earlier);
     boolean isAfter =
         transition != Long.MAX_VALUE && localSecond - getOffset(zone, transition) >= transition;
-    return getOffset(zone, isAfter ? transition : earlier);
+    int offset = getOffset(zone, isAfter ? transition : earlier);
+    // An abbreviation has the offset that it stands for at the resulting instant.
+    return zone.equals(MOSCOW_STANDARD_TIME) ? getOffset(zone, localSecond - offset) : offset;
   }
 
   /** Returns the first change of offset after {@code second}; Long.MAX_VALUE if there is none. */

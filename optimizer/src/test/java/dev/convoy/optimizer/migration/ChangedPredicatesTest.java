@@ -1,0 +1,59 @@
+package dev.convoy.optimizer.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which partial indexes of predicate version 2 queries still use. */
+final class ChangedPredicatesTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name ILIKE pattern",
+        "name ILIKE 'a%'::char(4)",
+        "length(code::bytea) > 2",
+        "name ~ '[[:upper:]]'",
+        "note #>> '{}' = '1'",
+        "CAST(history AS time[]) IS NULL",
+        "ends_at > '2011-03-27 02:30 MSK'"
+      })
+  void recognizesAChangedOperation(String predicateSql) {
+    assertThat(ChangedPredicates.mayHaveChanged(createIndex(predicateSql, 2))).isTrue();
+    assertThat(
+            ChangedPredicates.mayHaveChanged(
+                createIndex(predicateSql, IndexDescriptor.PREDICATE_VERSION)))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name ILIKE 'a%'",
+        "note::jsonb #>> '{a}' = '1'",
+        "ends_at::timestamp IS NULL",
+        "id::oid > 5"
+      })
+  void keepsAnyOtherPredicate(String predicateSql) {
+    assertThat(ChangedPredicates.mayHaveChanged(createIndex(predicateSql, 2))).isFalse();
+  }
+
+  private static IndexDescriptor createIndex(String predicateSql, int predicateVersion) {
+    TableDescriptor storage =
+        new TableDescriptor(
+            2,
+            "public",
+            "partial",
+            List.of(),
+            TableDistribution.REPLICATED,
+            -1,
+            List.of(),
+            List.of());
+    return new IndexDescriptor(
+        1, storage, List.of(), 0, predicateSql, List.of(), true, predicateVersion, null, null);
+  }
+}
