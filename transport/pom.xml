@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.convoy</groupId>
     <artifactId>convoy</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>convoy-transport</artifactId>
   <dependencies>

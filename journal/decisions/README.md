@@ -3,6 +3,8 @@
 ## Optimizer
 
 - [Questions that the engine was not tuned for](optimizer/analyst_questions.md)
+- [How a plan keeps a reader's expressions from hidden rows](optimizer/checking_barriers.md)
+- [Checking a plan from another node](optimizer/checking_remote_plans.md)
 - [Errors as values](optimizer/errors_as_values.md)
 - [Errors of rows that a query does not read](optimizer/errors_of_unread_rows.md)
 - [Plans on an index](optimizer/index_plans.md)
@@ -58,7 +60,9 @@
 ## Transactions
 
 - [Batches that share frequent keys](transactions/batch_conflicts.md)
+- [The order of a batch](transactions/batch_order.md)
 - [The commit protocol and its cost](transactions/commit_protocol.md)
+- [A commit verifies its writes](transactions/commit_verification.md)
 - [Deferred index writes, and the rounds of a small transaction](transactions/deferred_index_writes.md)
 - [Large updates beside small ones](transactions/large_updates.md)
 - [One log entry for each shard and transaction](transactions/lazy_prepares.md)
@@ -71,6 +75,7 @@
 - [An explicit cluster id for directories that have none](recovery/cluster_id_assignment.md)
 - [A surviving log whose other voters have left](recovery/departed_voters_after_a_loss.md)
 - [Disk errors](recovery/disk_errors.md)
+- [What proves that another copy exists](recovery/last_copies.md)
 - [A memory limit that cannot block a new leader](recovery/log_memory_limit_and_new_leaders.md)
 - [Repairing a log entry by entry](recovery/log_repair_by_term_and_index.md)
 - [Copying a snapshot from all peers](recovery/parallel_snapshot_copy.md)
@@ -78,6 +83,7 @@
 - [Raft under overload, and the cost of writes](recovery/raft_overload.md)
 - [Raft storage and the recovery gate](recovery/raft_storage_and_recovery.md)
 - [One protocol for recovery and membership](recovery/recovery_protocol.md)
+- [Checkpoints of the shared log](recovery/shared_log_checkpoints.md)
 - [The last sync in shared memory](recovery/sync_record.md)
 - [Telling a damaged last commit from a torn write](recovery/torn_writes_and_damaged_commits.md)
 
@@ -102,11 +108,15 @@
 - [The size of the catalog](catalog/catalog_size.md)
 - [The catalog types across an upgrade](catalog/catalog_types_across_an_upgrade.md)
 - [Column types, checks, sequences and unique keys](catalog/constraints_and_sequences.md)
+- [One copy of an enum's labels](catalog/enum_references.md)
 - [Real OID types, and where their names come from](catalog/oid_types_and_object_names.md)
 - [An OID is not reused](catalog/oids_are_not_reused.md)
+- [One catalog for a statement under REPEATABLE READ](catalog/one_catalog_for_a_statement.md)
 - [Table privileges and role limits](catalog/privileges.md)
 - [Row policies, custom settings and column privileges](catalog/row_policies_and_column_privileges.md)
 - [Schemas, and views that are bound by id](catalog/schemas_and_views_by_id.md)
+- [The complete effect of a statement](catalog/statement_effects.md)
+- [Stored texts across renames](catalog/stored_texts_across_renames.md)
 - [A typed catalog, keyed by relation id](catalog/typed_catalog_with_relation_ids.md)
 - [Enums, domains, collations and SQL functions](catalog/user_types_and_functions.md)
 
@@ -139,7 +149,9 @@
 - [An import keeps PostgreSQL's answers, or is refused](transfer/import_keeps_answers.md)
 - [Parallel backup](transfer/parallel_backup.md)
 - [Restoring old backups whole](transfer/restoring_old_backups_whole.md)
+- [The source's definitions at a subscription's LSN](transfer/subscription_definitions_at_an_lsn.md)
 - [Gaps in a subscription's stream](transfer/subscription_gaps.md)
+- [The identity of a subscribed row](transfer/subscription_row_identity.md)
 - [Subscriptions](transfer/subscriptions.md)
 
 ## Testing

@@ -8,9 +8,15 @@
 - [suites-9: planning of chained expressions was exponential](optimizer/chained_expressions_suites-9.md)
 - [Date arithmetic beside a correlated `FILTER` compared all pairs](optimizer/correlated_filter_spools-2.md)
 - [bounds-4: an OR of equalities compared all pairs if an operand could fail](optimizer/disjunction_with_failing_operands_bounds-4.md)
+- [reports-14: a domain check failed a query for a row that no outer row selects](optimizer/domain_check_of_unread_row_reports-14.md)
+- [optimizer-10: after an unread error, each level of nested `IN` doubled the plan](optimizer/error_columns_doubled_nested_in_optimizer-10.md)
+- [optimizer-11: an aggregate raised the error of a group that no outer row reads](optimizer/error_of_unread_group_optimizer-11.md)
 - [K17, suites-2: an operand of a correlation failed on rows that are never compared](optimizer/errors_of_outer_operands_K17.md)
 - [K16: the error of a stored WITH query that no row reads](optimizer/errors_of_stored_queries_K16.md)
 - [K40: `EXISTS` or `LIMIT` over a join without an equality is slow](optimizer/exists_over_product_K40.md)
+- [optimizer-8: `extract(year FROM ...)` failed for a guarded or deleted infinite date](optimizer/extract_ignored_guard_optimizer-8.md)
+- [optimizer-7: `extract(year FROM ...)` passed the barrier of a policy](optimizer/extract_passed_barrier_optimizer-7.md)
+- [optimizer-12: a row with a failed key was left out of the other groups](optimizer/failed_partition_key_optimizer-12.md)
 - [connectors-2: a condition on the inner row made a range aggregate quadratic](optimizer/failing_inner_condition_connectors-2.md)
 - [values-3: IN and NOT IN compared all pairs if the outer operand could fail](optimizer/failing_operand_of_in_values-3.md)
 - [optimizer-5: the plan doubled with each subquery nested in a FULL JOIN condition](optimizer/full_join_conditions_optimizer-5.md)
@@ -18,6 +24,8 @@
 - [apps-3: a conjunct of an outer join did not protect a view's division](optimizer/guard_in_outer_join_apps-3.md)
 - [bounds-1: `CASE` and `FILTER` did not guard a view's failing item](optimizer/guarded_view_items_bounds-1.md)
 - [A view's filter with arithmetic did not protect its division in a subquery](optimizer/inner_filter_with_arithmetic_spools-4.md)
+- [reports-15: a JSON aggregate failed for a group that no outer row selects](optimizer/json_aggregate_of_unread_group_reports-15.md)
+- [N9: rewrites relied on a primary key that a REPEATABLE READ snapshot had twice](optimizer/key_visible_twice_N9.md)
 - [K35, K38, K39: late timeouts of long unions, and two missing tests](optimizer/late_timeouts_of_long_unions_K35.md)
 - [optimizer-4: ORDER BY ... DESC LIMIT 1 compared all pairs for a nullable column](optimizer/limit_with_nulls_first_optimizer-4.md)
 - [stress-10: a filter of 60,000 conjuncts ignored its timeout](optimizer/long_expressions_stress-10.md)
@@ -28,17 +36,27 @@
 - [binder-4: a condition on the outer row made an equality correlation catch the errors of unread rows](optimizer/outer_condition_catches_errors_binder-4.md)
 - [A protected division no longer reduced an outer join](optimizer/outer_join_below_scalar_filter_swaps-1.md)
 - [binder-12: a percentile with a condition on the outer row compared all pairs](optimizer/percentile_below_projections_binder-12.md)
+- [optimizer-13: three rewrites evaluated a reader's expression before a plain policy](optimizer/plain_policy_not_first_filter_optimizer-13.md)
 - [optimizer-1: a grouped range join was wrong outside UTC](optimizer/range_join_time_zone_optimizer-1.md)
 - [binder-3: four range correlations compare all pairs of a key](optimizer/ranges_beside_failing_expressions_binder-3.md)
+- [scale-1: after a resharding, a remote plan read the wrong shard](optimizer/remote_plan_of_old_shard_count_scale-1.md)
+- [scale-2: a remote plan called a built-in function in place of an overload](optimizer/remote_plan_skipped_overload_scale-2.md)
+- [scale-3: a remote plan had the old body of a replaced function](optimizer/remote_plan_with_old_body_scale-3.md)
+- [scale-4: a remote plan raised the error of an unread row](optimizer/remote_plan_without_error_columns_scale-4.md)
 - [answers-6: two lookups in one view aggregated the whole table](optimizer/repeated_view_reads_all_keys_answers-6.md)
 - [Replanning overflowed the stack](optimizer/replanning_cycle_plain-leads.md)
 - [bounds-6: date arithmetic on a row that a join removes failed a large result](optimizer/returned_date_arithmetic_bounds-6.md)
+- [design-13: a reused plan called a user's function in place of a built-in one](optimizer/reused_plan_called_overload_design-13.md)
+- [optimizer-1: a reused plan replaced an expression by one of its settings](optimizer/reused_plan_replaced_expression_optimizer-1.md)
+- [optimizer-2: a reused plan took `current_user` from a custom setting](optimizer/reused_plan_replaced_role_optimizer-2.md)
 - [apps-2, apps-6: conjuncts above a view's filter with a scalar subquery](optimizer/scalar_filter_above_view_item_apps-2.md)
 - [binder-11: XX000 from a WITH query inside a subquery with several forms](optimizer/spool_shared_by_forms_binder-11.md)
+- [optimizer-5: a reader's subquery was merged into that of a policy](optimizer/subquery_merged_below_barrier_optimizer-5.md)
 - [A comparison with a correlated `max` of `numeric(19,4)` failed with XX000](optimizer/threshold_type_connectors-3.md)
 - [A range average with two `<>` and an inner condition with arithmetic compared all pairs](optimizer/two_exclusions_spools-8.md)
 - [templates-4: two outer operands with different errors failed a query](optimizer/two_operand_errors_templates-4.md)
 - [templates-2: `CASE` did not guard date arithmetic at the ends of the calendar](optimizer/unguarded_date_arithmetic_templates-2.md)
+- [optimizer-4: an error outside class 22 failed a query for an unread row](optimizer/unread_error_outside_class_22_optimizer-4.md)
 - [binder-9: a view's filter with a scalar subquery did not protect its division](optimizer/view_filter_with_subquery_binder-9.md)
 
 ## Execution
@@ -46,10 +64,12 @@
 - [recovery-11: adding a node made open cursors fail](execution/cursor_on_moved_replica_recovery-11.md)
 - [transactions-14: the cache returned a stale result after a rolled-back ADD COLUMN](execution/digest_of_rolled_back_column_transactions-14.md)
 - [A stream that was paused before its attempt started was never resumed](execution/early_frames_lost_resume.md)
+- [values-9: Joining the elements of a jsonb array exhausted the heap](execution/lateral_array_join_values-9.md)
 - [optimizer-3: a skewed join lost the keys that hash like NULL](execution/null_hash_in_skewed_join_optimizer-3.md)
 - [values-5: a window over wide rows failed instead of spilling](execution/pages_of_wide_rows_values-5.md)
 - [K56: a frequent key failed some range joins with 53200](execution/range_joins_on_oversized_keys_K56.md)
 - [K57: one worker does most of the work of some queries](execution/single_worker_K57.md)
+- [disks-5: a flipped bit in a spill file changed a result](execution/spill_file_checksum_disks-5.md)
 - [dialect-7: `unnest` of an array column takes quadratic time](execution/unnest_of_long_arrays_dialect-7.md)
 - [stress-1: a join with a grouped subquery deadlocked](execution/unread_exchange_stress-1.md)
 
@@ -58,30 +78,53 @@
 - [A rewrite gave existing rows a later default](storage/added_column_default_transactions-3.md)
 - [An added column's default was copied into every recent row](storage/added_column_defaults_recovery-3.md)
 - [A merge of boxed numerics exhausted the heap at every start](storage/boxed_numerics_in_merge_leads-5.md)
+- [leads-12: CREATE INDEX failed the commit of an older transaction with 21000](storage/commit_after_build_repeats_delete_leads-12.md)
 - [Compaction used up the disk's reserve](storage/compaction_fills_reserve_tools-3.md)
 - [Concurrent loads, or one large row, exhausted a small heap](storage/concurrent_loads_replicas-1.md)
+- [leads-11: A deep jsonb key overflowed the stack in the replay](storage/deep_jsonb_key_leads-11.md)
 - [disks-1: a follower on a nearly full disk defers a small merge for good](storage/deferred_merge_disks-1.md)
+- [migrations-6: DROP COLUMN during CREATE INDEX left missing or repeated rows](storage/drop_column_during_build_migrations-6.md)
+- [stress-10: Each insert created a segment after ALTER TYPE and DROP COLUMN](storage/enum_history_files_stress-10.md)
+- [stress-9: A table gave 40001 for good after a rolled-back column change and ALTER TYPE](storage/enum_history_unreadable_stress-9.md)
+- [storage-1: A filter failed on rows that were committed after its snapshot](storage/filter_on_later_rows_storage-1.md)
+- [ledger-5: inserting a hidden key stopped its shard after a restart](storage/hidden_key_stopped_replay_ledger-5.md)
 - [CREATE INDEX on a corrupt table never ended](storage/index_build_on_corrupt_table_repairs-5.md)
+- [design-4: a partial index that reads the labels of an enum lacked rows after ALTER TYPE](storage/index_predicate_on_enum_label_design-4.md)
 - [history-1: an index build mixed the pages of two replicas](storage/index_scan_pages_history-1.md)
+- [history-2: a late step of an index build deleted live rows from the ready index](storage/late_build_step_history-2.md)
 - [A limit beyond a column's precision lost rows](storage/limit_beyond_type_connectors-6.md)
 - [A merge that was logged after its table's drop restarted the shard without end](storage/merge_without_inputs_leads-4.md)
+- [design-3: changing a column's collation left a partial index with the wrong rows](storage/partial_index_after_collation_change_design-3.md)
+- [storage-2: changing varchar to text left a partial index with the wrong rows](storage/partial_index_after_varchar_to_text_storage-2.md)
+- [ledger-2: the build of a partial index failed on deleted or uncommitted rows](storage/partial_index_fails_on_invisible_rows_ledger-2.md)
 - [A delete's result depended on the progress of compaction](storage/pending_row_copies_recovery-1.md)
+- [disks-2: a replayed range delete was lost beside a corrupt segment header](storage/range_delete_beside_corrupt_header_disks-2.md)
 - [A replay accepted a rejected write, which then blocked a committed one](storage/replayed_rejections.md)
 - [Retained snapshots counted as definitions, and used newer statistics](storage/retained_snapshots_tools-4.md)
 - [The chunks of rejected loads stayed until their transaction ended](storage/rolled_back_chunks_recovery-4.md)
+- [ledger-1: the rows of a rolled-back `DELETE` stayed invisible](storage/rolled_back_delete_in_cache_ledger-1.md)
 - [Tables whose creation was rolled back stayed on every replica](storage/rolled_back_tables_stress-2.md)
 - [`ANALYZE` exhausted the heap on many shards](storage/statistics_samples_on_many_shards.md)
 - [Replicas held state that no limit counted](storage/uncounted_replica_memory_stress-4.md)
 - [`TABLE convoy_index.NAME` returned a part of an unfinished index](storage/unfinished_index_rows.md)
 - [A duplicate key that cannot be printed stopped its shard](storage/unprintable_duplicate_key_recovery-2.md)
+- [stress-3: A duplicate of a wide key stopped its shard](storage/wide_duplicate_key_stress-3.md)
 - [`COPY` of wide rows failed with 53200 on many shards](storage/wide_row_load_on_many_shards.md)
+- [batches-10: One wide value among NULLs made every scan of its column fail](storage/wide_value_among_nulls_batches-10.md)
 
 ## Transactions
 
 - [A bulk write without a majority ignored every timeout](transactions/abandoned_writes_history-5.md)
+- [migrations-2: a REPEATABLE READ insert violated the domain of a column that was added after its snapshot](transactions/added_column_skips_domain_migrations-2.md)
+- [batches-13: a batch took a later statement's locks first, and deadlocked](transactions/batch_deadlock_batches-13.md)
+- [batches-1: a statement of a batch missed a commit that an earlier one had waited for](transactions/batch_misses_commit_batches-1.md)
+- [batches-11: a later UPDATE of a batch wrote a column that a migration had removed](transactions/batch_writes_dropped_column_batches-11.md)
 - [A batcher recursed while replies were immediate](transactions/batcher_recursion.md)
+- [history-5: a cancelled batch that repeated a key could fail with 0A000](transactions/cancelled_batch_unsupported_history-5.md)
+- [migrations-9: CASCADE did not lock the tables whose defaults, policies or foreign keys it removed](transactions/cascade_does_not_lock_table_migrations-9.md)
 - [columns-1, columns-2, columns-3: a column drop lost a concurrent change](transactions/client_copies_of_a_column_columns-1.md)
 - [audit-3, audit-4, audit-5: three more copies missed a concurrent write](transactions/column_replacement_audit-3.md)
+- [history-4: a transaction that had lost a weak table lock still committed](transactions/commit_after_lost_weak_lock_history-4.md)
 - [binder-1, binder-5, binder-10: the check of copies lost track of its tables](transactions/copies_and_table_ids_binder-1.md)
 - [`CREATE INDEX` failed beside `TRUNCATE`, although the index was stored](transactions/create_index_beside_truncate_network-2.md)
 - [history-9: `CREATE INDEX` fails, and the index is stored](transactions/create_index_outcome_history-9.md)
@@ -89,47 +132,79 @@
 - [A deadlock through a row reservation was not detected](transactions/deadlock_through_reservation_history-10.md)
 - [A swap that a DELETE had prepared lost a concurrent write](transactions/delete_before_swap_swaps-leads.md)
 - [history-11: DROP INDEX made an update of a transaction's own rows fail](transactions/dropped_index_conflict_history-11.md)
+- [batches-3: the duplicate key of a plain INSERT was retried as the conflict of an upsert](transactions/duplicate_retried_as_conflict_batches-3.md)
+- [batches-14: the 55000 of a later statement was reported for the first of its batch](transactions/error_goes_to_first_statement_batches-14.md)
 - [`CREATE INDEX` failed an open transaction that had truncated the table](transactions/index_beside_truncate_drivers-4.md)
 - [A large `UPDATE` that shifts keys failed with 23505](transactions/large_key_update_plain-4.md)
 - [`CREATE INDEX` failed beside an uncommitted `TRUNCATE`, although the index was stored](transactions/late_index_beside_truncate_repairs-3.md)
 - [window-1: a shard without a leader blocked the large writes to all others](transactions/leaderless_shard_window-1.md)
+- [stress-2: Waiters in one lock queue overloaded the nodes](transactions/lock_queue_probes_stress-2.md)
 - [lock_timeout did not limit a lock wait](transactions/lock_timeout_K58.md)
+- [batches-2: after a conflict, a MERGE that inserts other keys mixed two snapshots](transactions/merge_mixes_snapshots_batches-2.md)
 - [A retried UPDATE waited for its own reservation](transactions/own_reservation_wait.md)
 - [A transaction read a replaced table without its own writes](transactions/own_writes_after_rewrite_transactions-6.md)
+- [design-19: a transaction that copied a table by REFRESH and then truncated it lost a concurrent insert](transactions/refresh_records_no_read_design-19.md)
+- [migrations-3: deleting and reinserting rows overwrote the values of a column that was added since they were read](transactions/reinsert_loses_added_column_migrations-3.md)
+- [batches-5: a failed write set ran again with new sequence values](transactions/repeated_set_consumes_sequence_batches-5.md)
+- [batches-12: a join with a replicated table aborted the transaction after a small write](transactions/replicated_join_after_write_batches-12.md)
 - [Each row reservation took 16 MiB](transactions/reservation_memory_stress-7.md)
+- [leads-2: history-1 lost ordinary rows beside other bulk writes](transactions/retried_freight_update_lost_leads-2.md)
+- [history-1: a write that ran again after a conflict lost most of its rows](transactions/retried_write_lost_history-1.md)
 - [The retries of a write chose a lagging replica again](transactions/retry_on_lagging_replica.md)
+- [leads-1: rows of a rolled-back COPY were committed to an index](transactions/rolled_back_rows_in_index_leads-1.md)
+- [batches-8: two sets of a batch took the values of one sequence out of order](transactions/sequence_named_in_two_ways_batches-8.md)
+- [migrations-4: a query on a paused node continued with the replaced counter of a sequence](transactions/sequence_repeats_after_pause_migrations-4.md)
+- [stress-11: Statements waited for each other's timeouts on one sequence](transactions/sequence_waits_in_series_stress-11.md)
+- [history-3: a REPEATABLE READ transaction missed the setval of another node](transactions/setval_missed_under_repeatable_read_history-3.md)
+- [reports-7: setval after ALTER SEQUENCE survived the rollback](transactions/setval_survives_rolled_back_alter_reports-7.md)
 - [history-7: a pause of 5 s collected a node's snapshots](transactions/short_pause_history-7.md)
+- [cluster-3: a slow autocommit write failed with 40001 at the switch of a resharding](transactions/slow_write_fails_at_switch_cluster-3.md)
 - [A swap with a table from LIKE undoes an added column](transactions/swap_after_like_columns-leads.md)
 - [A table swap undid a concurrent ADD COLUMN or DROP COLUMN](transactions/swap_beside_column_change_audit-8.md)
 - [K8: inserts during a table replacement stayed in the old table](transactions/table_replacement_K8.md)
 - [A node that died during a load blocked the large writes of others](transactions/tickets_of_dead_sender_core-5.md)
 - [The truncation of an unrelated table fails a complete swap](transactions/unrelated_truncate_swaps-2.md)
 - [transactions-5, transactions-7, transactions-10: upserts decided on the snapshot alone](transactions/upsert_conflicts_transactions-5.md)
+- [batches-4: ON CONFLICT DO UPDATE failed on the old version of a locked row](transactions/upsert_fails_without_waiting_batches-4.md)
+- [history-6: from its third attempt on, ON CONFLICT did not wait for an open delete](transactions/upsert_skips_locked_row_history-6.md)
+- [migrations-8: a REPEATABLE READ upsert discarded its row because of a dropped unique key](transactions/upsert_uses_dropped_unique_key_migrations-8.md)
 - [A view over a copy replaced a table without a conflict](transactions/view_replaces_table_replay-1.md)
+- [migrations-7: a REPEATABLE READ widening did not rebuild an index that was newer than its snapshot](transactions/widening_misses_newer_index_migrations-7.md)
+- [migrations-1: a REPEATABLE READ write went to the table that a schema swap had replaced](transactions/write_after_schema_swap_migrations-1.md)
 
 ## Recovery
 
 - [A failed snapshot copy kept its source's files](recovery/abandoned_snapshot_offer.md)
+- [cluster-1: accept-data-loss deleted the shards of the other map](recovery/accepted_loss_deletes_old_shards_cluster-1.md)
+- [leads-13: accept-data-loss ignored the shards of the new map](recovery/accepted_loss_ignores_new_shards_leads-13.md)
 - [A follower acknowledged an entry whose write had failed](recovery/acknowledged_failed_write_blocks-1.md)
+- [N1: a cluster served an older backup although its sync records showed later commits](recovery/all_nodes_restored_N1.md)
 - [snapshot-1: a cancelled snapshot copy outlived its cancellation](recovery/cancelled_copy_snapshot-1.md)
 - [One start with a corrupt segment lost its table, although the file was repaired](recovery/checkpoint_without_replayed_write_repairs-1.md)
 - [audit-6: after a clean stop of five nodes, four wait for the fifth](recovery/clean_restart_waits_audit-6.md)
 - [ledger-3: a repeated commit stopped an intact shard for good](recovery/commit_across_metadata_loss_ledger-3.md)
+- [leads-15: a cut-off gateway reported COMMIT after an accepted loss](recovery/commit_after_accepted_loss_leads-15.md)
 - [ledger-4: a commit after accept-data-loss was acknowledged, and stored nothing](recovery/commit_of_lost_prepares_ledger-4.md)
 - [survivors-3: a COMMIT succeeded after accept-data-loss had discarded its rows](recovery/commit_reply_after_loss_survivors-3.md)
 - [`confirm-disks` let the metadata group use terms and versions again](recovery/confirmed_disks_reused_versions.md)
+- [N2: confirm-disks accepts a rolled-back volume after a reboot](recovery/confirmed_rolled_back_volume_N2.md)
 - [K30: a snapshot copy hung when its source deleted its replica](recovery/copy_from_deleted_replica_K30.md)
 - [A write that read a corrupt block stopped a shard with one replica](recovery/corrupt_block_without_peer_recovery-9.md)
 - [A corrupt log record that the snapshot covered deleted the later entries](recovery/corrupt_record_before_snapshot_blocks-4.md)
+- [disks-4: one corrupt block of the shared log erased all later ones](recovery/corrupt_shared_block_disks-4.md)
 - [K29: the cluster waits after a crash beside a node that is down](recovery/crash_beside_down_node_K29.md)
+- [N4: a damaged last commit was dropped with a warning](recovery/damaged_commit_after_power_loss_N4.md)
 - [simulation-1: one lost disk during a member change stopped the metadata group](recovery/disk_loss_during_member_change_simulation-1.md)
 - [survivors-4: a survivor kept a dropped table that had a pending write](recovery/dropped_table_with_pending_rows_survivors-4.md)
 - [transactions-12: a restarted node copied snapshots for as long as a load lasted](recovery/endless_snapshot_copies_transactions-12.md)
+- [N5: a write is lost after one disk is restored and another is erased](recovery/erased_abandonment_N5.md)
 - [rebuild-2: a table whose rewrites exceed the archive is not repaired](recovery/evicted_rewrites_rebuild-2.md)
 - [rebuild-1: a commit of many rewrites stalled the metadata group](recovery/eviction_per_rewrite_rebuild-1.md)
+- [disks-1: the shared log erased entries after a failed fsync](recovery/failed_checkpoint_drops_entries_disks-1.md)
 - [A peer with a stalled disk blocked the repair from an intact leader](recovery/failed_peer_blocks_repair_blocks-3.md)
 - [K32: a replaced node's first snapshot copy failed](recovery/failed_snapshot_copy_K32.md)
 - [recover-4: a briefly full disk stopped the cluster while another node was down](recovery/failed_write_beside_down_node_recover-4.md)
+- [disks-3: write errors in one log stopped all shards of a node](recovery/failing_log_stops_all_shards_disks-3.md)
 - [ledger-6: a shard without commits forgot prepares, and their transaction committed](recovery/first_write_without_fence_ledger-6.md)
 - [leads-3: a commit record that no peer could fetch](recovery/large_commit_record_leads-3.md)
 - [Two requests that outlived an accepted loss](recovery/late_messages_after_loss.md)
@@ -139,12 +214,14 @@
 - [survivors-5: accept-data-loss emptied a rewritten table (partly open)](recovery/lost_rewrite_survivors-5.md)
 - [ledger-2: accept-data-loss committed a prefix of a transaction](recovery/partial_commit_after_loss_ledger-2.md)
 - [ledger-7: after a loss of metadata, an index was rebuilt from a lagging replica](recovery/read_before_loss_entry_ledger-7.md)
+- [N29: a repair deleted the last intact copy of a segment](recovery/repair_deletes_last_segment_N29.md)
 - [recover-3, recover-1, recover-5: the repair of a corrupt snapshot lost writes, or never ended](recovery/repair_of_corrupt_snapshots_recover-3.md)
 - [recover-6: thousands of calls of `confirm-disks` made every later write fail](recovery/repeated_confirmations_recover-6.md)
 - [snapshot-2: the files of a replaced snapshot were sent unchecked](recovery/replaced_snapshot_snapshot-2.md)
 - [K31: a replica never caught up](recovery/replica_never_caught_up_K31.md)
 - [K1, K2: restored disks that look like a crash](recovery/restored_disks_K1.md)
 - [core-6, core-7: the record of a clean shutdown was trusted too much, and too briefly](recovery/restored_shutdown_record_core-6.md)
+- [assumptions-9: an interrupted copy of a snapshot failed at its next attempt](recovery/resumed_snapshot_copy_assumptions-9.md)
 - [recovery-6, recovery-7: a new column or table showed the values of a lost one](recovery/reused_identifiers_recovery-6.md)
 - [rescue-1 to rescue-8: faults in the repair of lost rewrites](recovery/rewrite_repair_rescue-1.md)
 - [audit-1: a role change waited for the leader's stalled disk](recovery/role_change_on_stalled_disk_audit-1.md)
@@ -160,12 +237,14 @@
 - [leads-19: accept-data-loss discarded a commit whose rows had survived](recovery/surviving_prepare_leads-19.md)
 - [What a sync record proves](recovery/sync_record_proofs.md)
 - [K52, K53: writes did not resume within 3 s](recovery/time_until_writes_resume_K52.md)
+- [N24: a read error in a small file kept a replica from starting](recovery/unreadable_marker_N24.md)
 - [A short disk outage that also failed reads stopped the cluster beside a down node](recovery/unreadable_metadata_disk_blocks-5.md)
 - [A running replica answered in a term that it had failed to save](recovery/unsaved_term.md)
 - [A large write failed with 08006 when another node stopped](recovery/write_after_node_loss_history-8.md)
 
 ## Cluster
 
+- [cluster-4: the cluster switched to a shard without a majority](cluster/check_stop_ignores_new_shards_cluster-4.md)
 - [upgrades-8: a copy that runs beside its cluster fences the original](cluster/copy_beside_cluster_upgrades-8.md)
 - [K49: other local users can read a data directory](cluster/data_directory_mode_K49.md)
 - [A lead: an earlier release does not refuse an upgraded data directory](cluster/downgrade_tools-leads.md)
@@ -173,6 +252,7 @@
 - [K63: a query failed with 08006 after a restart of 197 nodes](cluster/failure_after_a_restart_K63.md)
 - [An upgrade step named a healthy node for erasure](cluster/finding_a_diverged_replica_upgrades-11.md)
 - [recovery-5: a node took Raft entries from another cluster](cluster/foreign_cluster_recovery-5.md)
+- [N3: --assign-cluster-id accepts a directory of another cluster](cluster/foreign_directory_of_first_release_N3.md)
 - [upgrades-6: a 0.1.0 data directory of another cluster was admitted](cluster/foreign_first_release_directory_upgrades-6.md)
 - [nonces-3: one wrong metadata directory made all data nodes delete their replicas](cluster/foreign_metadata_member_nonces-3.md)
 - [Replicas can have different segments after an upgrade](cluster/layouts_after_upgrade_D21.md)
@@ -182,6 +262,7 @@
 - [recovery-10: a node at a new address ended no wait](cluster/new_address_recovery-10.md)
 - [K62: a new node finds no cluster if none of its peers runs](cluster/no_running_peer_K62.md)
 - [acks-3: intact 0.1.0 data nodes were refused after an accepted metadata loss](cluster/nodes_lost_with_metadata_acks-3.md)
+- [cluster-2: a resharding never switched after its leader was elected again](cluster/reelected_leader_never_switches_cluster-2.md)
 - [tools-2: remove-node retired a node that held the only replica](cluster/removal_of_a_receiver_tools-2.md)
 - [disks-3: `remove-node` waited for a running node that cannot write](cluster/removal_with_failed_disk_disks-3.md)
 - [A removed node answered queries with 72000](cluster/removed_node_snapshot_error.md)
@@ -200,33 +281,58 @@
 ## Catalog
 
 - [`ALTER TABLE` ran its actions in the written order](catalog/alter_table_action_order.md)
+- [design-6: another session's DROP DOMAIN ... CASCADE shifted the columns of a temporary table](catalog/cascade_into_temporary_table_design-6.md)
 - [Each open transaction kept its own copy of the catalog](catalog/catalog_copies_stress-8.md)
 - [suites-6, suites-8, drivers-7, K23, K66: names, formats and messages](catalog/catalog_types_suites-6.md)
 - [templates-5: `ALTER DEFAULT PRIVILEGES` conflicted with new relations](catalog/default_privileges_conflict_templates-5.md)
 - [DROP OWNED kept default privileges (cursors-5), and a global REVOKE erased the owner's grant IN SCHEMA (cursors-6)](catalog/default_privileges_cursors-5.md)
 - [clients-5: a default setting blocked every login](catalog/default_setting_blocks_logins_clients-5.md)
+- [design-20: ADD COLUMN ... DEFAULT did not find a user's function](catalog/default_with_user_function_design-20.md)
 - [dialect-4: pg_depend was empty, and pg_settings had no units](catalog/dependencies_and_settings_dialect-4.md)
 - [audit-2: a discarded commit revived the old superuser password](catalog/discarded_version_outranks_password_audit-2.md)
+- [leads-7: ALTER DOMAIN ... ADD CHECK ignored the temporary tables of other sessions](catalog/domain_check_misses_temporary_row_leads-7.md)
+- [leads-9: a domain over a domain followed later changes of its base's default](catalog/domain_follows_base_default_leads-9.md)
+- [design-18: DROP SEQUENCE ... CASCADE always gave 40001 if a table used the sequence in two ways](catalog/drop_alters_table_twice_design-18.md)
+- [design-11: DROP OWNED ... CASCADE dropped a column of a subscribed table](catalog/drop_owned_changes_subscribed_table_design-11.md)
+- [migrations-5: a DROP without CASCADE removed a default or sequence that another transaction had attached](catalog/drop_removes_concurrent_default_migrations-5.md)
 - [clients-16: a new role sees the statements of a dropped role of the same name](catalog/dropped_role_statements_clients-16.md)
+- [stress-1: Columns of a large enum exhausted the heap of all nodes](catalog/enum_columns_heap_stress-1.md)
+- [stress-4: Many constants of an enum exhausted the heap](catalog/enum_constants_heap_stress-4.md)
 - [Plans and errors showed values that a role could not select](catalog/hidden_values_clients-9.md)
 - [SQLAlchemy could not reflect a table with an index](catalog/index_reflection_connectors-5.md)
+- [values-7: a key on a json column was accepted, and then pg_index raised XX000](catalog/json_index_breaks_catalog_values-7.md)
+- [design-21: RENAME VALUE missed a definition that an open transaction had created](catalog/label_rename_misses_open_definition_design-21.md)
 - [The message of 53200 showed a hidden value](catalog/memory_error_values_orm-8.md)
 - [K46: the superuser's old password works on the HTTP port of a node that is not up](catalog/old_password_on_http_K46.md)
+- [leads-14: Open transactions with schema changes exhausted the heap together](catalog/open_schema_changes_heap_leads-14.md)
 - [apps-4: SQLAlchemy could not create a reflected table with an index](catalog/operator_classes_apps-4.md)
 - [REVOKE from an owner was ignored (orm-3), and a former owner kept its grants (orm-9)](catalog/owner_privileges_orm-3.md)
 - [nonces-2: after a prompt restart, the HTTP port took a replaced password](catalog/password_changed_before_stop_nonces-2.md)
 - [During an upgrade, the HTTP port took a replaced password](catalog/password_during_upgrade_upgrades-10.md)
 - [An MD5 hash became the password, and a verifier could be arbitrarily costly](catalog/password_forms_leads-17.md)
 - [clients-7, clients-10: pipelined inserts ignore schema changes and `REVOKE`](catalog/pipeline_catalog_clients-7.md)
+- [design-9: the newest policy was bound with the functions of an old snapshot](catalog/policy_bound_in_old_snapshot_design-9.md)
+- [access-2: below a view, the function of a policy ran as the view's owner](catalog/policy_function_below_view_access-2.md)
 - [dialect-3: a primary key does not keep its name](catalog/primary_key_names_dialect-3.md)
+- [design-1: a superuser's `REFRESH` ran the owner's query with its own privileges](catalog/refresh_as_superuser_design-1.md)
+- [access-18: a superuser's `REFRESH` let a role read `convoy_index`](catalog/refresh_read_index_storage_access-18.md)
+- [access-8: `REFRESH` read a schema without `USAGE`](catalog/refresh_without_schema_usage_access-8.md)
 - [`convoy credentials` replaced the authority and the password](catalog/reissued_credentials.md)
 - [Privileges followed a name, and not a relation](catalog/relation_identity_clients-1.md)
+- [design-5: renaming a function or type changed the meaning of views, policies and bodies](catalog/rename_changes_implied_names_design-5.md)
+- [design-17: a rewrite failed on a NOT VALID check of another column's domain](catalog/rewrite_checks_not_valid_domain_design-17.md)
+- [stress-6: Renaming a schema with thousands of tables stopped the cluster](catalog/schema_rename_policy_check_stress-6.md)
+- [design-16: stored definitions missed some references](catalog/stored_texts_miss_references_design-16.md)
 - [A user's table replaced a catalog view](catalog/table_hides_catalog_view_leads-14.md)
 - [DROP INDEX for a temporary table dropped a permanent index](catalog/temporary_index_names_orm-6.md)
+- [reports-1: after a text column became an enum, its checks and indexes did not follow RENAME VALUE](catalog/text_to_enum_keeps_literals_reports-1.md)
+- [design-15: ALTER COLUMN TYPE read the literals of defaults and checks as values of the new type](catalog/type_change_reads_literals_again_design-15.md)
 - [acks-4: a former leader took a password that was never committed](catalog/uncommitted_password_acks-4.md)
+- [backups-12: after an upgrade, a view over a user's table named pg_locks read the catalog relation](catalog/upgraded_view_reads_catalog_backups-12.md)
 - [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
 - [Schema changes altered or broke existing views](catalog/view_meaning_transactions-8.md)
 - [An upgrade broke views with `*` on a system table](catalog/views_of_system_tables_operator-15.md)
+- [design-7: the JSON of a whole row in a view omitted added columns and kept old names](catalog/whole_row_json_in_view_design-7.md)
 - [apps-1: a catalog query missed the first column of a primary key](catalog/zero_based_vectors_apps-1.md)
 
 ## SQL
@@ -248,11 +354,17 @@
 - [A grouping key inside `BETWEEN` or an implicit cast was not recognized](sql/implicit_grouping_keys_connectors-leads.md)
 - [`DISTINCT ON` with `ORDER BY` ignored the order of its subquery](sql/inner_order_breaks_ties_dialect-1.md)
 - [Windows over a sorted view lost its order, or failed](sql/input_order_in_windows_plain-5.md)
+- [stress-5: jsonb functions stored documents that no input accepted](sql/jsonb_depth_stress-5.md)
+- [stress-7: The input of large jsonb arrays filled the heap](sql/jsonb_input_memory_stress-7.md)
 - [templates-3: a date after 294000 failed comparisons with timestamps](sql/late_date_operands_templates-3.md)
 - [LIMIT did not spare sessions from pg_terminate_backend in WITH, UNION ALL or WHERE (cursors-9)](sql/limit_above_side_effects_cursors-9.md)
 - [K22, K36: numerics at their limits](sql/limits_of_numeric_K22.md)
+- [reports-16: a write that abandoned its local plan called nextval twice for its rows](sql/local_plan_draws_twice_reports-16.md)
 - [values-2, clients-13: `nullif` of a `char(n)` column fails with XX000](sql/nullif_of_char_values-2.md)
+- [design-14: a parameter of a domain type was not checked](sql/parameter_of_domain_not_checked_design-14.md)
 - [Five silent differences of the parser and binder](sql/parser_differences_plain-6.md)
+- [reports-8: a policy whose whole condition is a scalar subquery was a syntax error](sql/policy_that_is_one_subquery_reports-8.md)
+- [stress-8: Some functions of jsonb and bytea ignored statement_timeout](sql/quadratic_functions_stress-8.md)
 - [values-9, K18: RANGE frames at the limits of a type](sql/range_frame_bounds_values-9.md)
 - [K19: the range of dates and timestamps](sql/range_of_dates_K19.md)
 - [A `regtype` did not equal another spelling of its type](sql/regtype_aliases_dialect-2.md)
@@ -260,12 +372,16 @@
 - [access-5, access-7, templates-1: a repeated time literal breaks a view, and with it a restore](sql/repeated_time_literal_access-5.md)
 - [`pg_terminate_backend` in a condition ends sessions that PostgreSQL spares](sql/side_effects_in_conditions_swaps-4.md)
 - [Functions with side effects were called for the wrong rows](sql/side_effects_of_functions_orm-2.md)
+- [reports-3: DO NOTHING dropped an invalid row that repeated a unique key of its statement](sql/skipped_duplicate_not_checked_reports-3.md)
 - [suites-1: a text search ignores `statement_timeout`](sql/text_search_suites-1.md)
 - [values-1, leads-18, suites-5, K11: text becomes another date, time or interval](sql/time_input_values-1.md)
 - [transactions-9, stress-11: dates outside their range are stored, or end a connection](sql/time_ranges_transactions-9.md)
 - [Two invalid statements were accepted](sql/unchecked_statements_cursors-leads.md)
 - [A run of `UNION` skipped the types of its first operands](sql/union_types_connectors-leads.md)
 - [An upsert checked `NOT NULL` for rows that its query excludes](sql/upsert_checks_excluded_rows_plain-1.md)
+- [batches-7: an upsert raised 21000 for a row whose conflict an earlier row had removed](sql/upsert_frees_its_key_batches-7.md)
+- [user-8: a multi-row upsert permuted the rows of RETURNING](sql/upsert_permutes_returning_user-8.md)
+- [reports-2: ON CONFLICT did not check the domains of a proposed row](sql/upsert_skips_domain_check_reports-2.md)
 - [apps-8: a view's derived precision, and a cast as a grouping key](sql/view_modifiers_and_cast_keys_apps-8.md)
 - [A window evaluated a volatile `FILTER` twice](sql/volatile_window_filter_spools-1.md)
 - [access-1: the stricter parser refused valid zone names](sql/zone_names_access-1.md)
@@ -274,8 +390,10 @@
 
 - [asyncpg 0.31 could not pass most arrays (cursors-8)](clients/asyncpg_arrays_cursors-8.md)
 - [K69: a batch reports a duplicate key for its last statement](clients/batch_errors_K69.md)
+- [batches-9: A batch of a statement with many constants exhausted the heap](clients/batch_of_large_statements_batches-9.md)
 - [The large batch of a killed client committed later](clients/closed_client_batch_orm-7.md)
 - [drivers-6: `COPY` differed from PostgreSQL](clients/copy_differences_drivers-6.md)
+- [wire-3: COPY gave serial values out of input order](clients/copy_permutes_serial_values_wire-3.md)
 - [`FETCH` raises the error of a later row](clients/cursor_read_ahead_drivers-leads.md)
 - [Cursors over small results exhausted the heap](clients/cursor_rows_orm-11.md)
 - [Two leads: Describe resolves a schema change, and the parameter `'now'` is the wall clock](clients/describe_and_now_drivers-leads.md)
@@ -308,52 +426,112 @@
 - [recover-2: a stalled `backup` corrupted the backup that `--resume` had finished](transfer/backup_directory_lock_recover-2.md)
 - [A backup had the privileges of a later moment](transfer/backup_privileges_operator-10.md)
 - [upgrades-3: `backup --resume` refused a backup whose first host had restarted](transfer/backup_resume_upgrades-3.md)
+- [backups-15: a backup under a default role omitted roles and privileges](transfer/backup_with_default_role_backups-15.md)
+- [assumptions-6: a box default was cut at its first comma](transfer/box_default_truncated_assumptions-6.md)
 - [operator-7: U+FEFF was removed from a first value](transfer/byte_order_mark_operator-7.md)
+- [wire-7: a cancelled subscription statement committed, or left its slot](transfer/cancelled_subscription_statement_wire-7.md)
 - [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
+- [subscriptions-11: a change of a column's collation was ignored](transfer/collation_change_ignored_subscriptions-11.md)
+- [subscriptions-7: a column that was replaced during a copy was committed as NULL](transfer/column_replaced_during_copy_subscriptions-7.md)
+- [subscriptions-8: half of a transaction showed while it waited for a standby](transfer/commit_waits_for_standby_subscriptions-8.md)
+- [N11: a composite value in text_columns was outdated after ALTER TYPE](transfer/composite_text_outdated_N11.md)
 - [`import` ran out of a node's memory on a dump with conflict clauses](transfer/conflict_dump_memory_repairs-4.md)
+- [leads-10: a copy and the source's commits waited for each other](transfer/copy_deadlocks_with_synchronous_commit_leads-10.md)
+- [subscriptions-19: a copy committed without another table's schema change](transfer/copy_skips_schema_change_subscriptions-19.md)
+- [wire-1: a subscription's copy removed a leading U+FEFF](transfer/copy_strips_byte_order_mark_wire-1.md)
+- [subscriptions-20: a linguistic default collation was accepted silently](transfer/default_collation_accepted_subscriptions-20.md)
+- [subscriptions-13: dropping a partition or a column during a copy failed the subscription](transfer/drop_during_copy_fails_subscriptions-13.md)
 - [Dumps with catalog types, typed tables and domains](transfer/dump_catalog_types_and_typed_tables.md)
 - [`import` took a complete dump for a truncated one](transfer/dump_without_settings_swaps-6.md)
 - [operator-9: `import` committed, and then exited with 1](transfer/failure_after_commit_operator-9.md)
+- [assumptions-2: a key with a generated column matched another row](transfer/generated_key_changes_wrong_row_assumptions-2.md)
 - [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)
 - [`import` made a text column of accountants' numbers](transfer/import_formatted_numbers.md)
 - [upgrades-5: `import` of a pipe dropped its first rows](transfer/import_from_pipe_upgrades-5.md)
+- [user-1: import changed the values of domain columns](transfer/import_into_domains_user-1.md)
+- [user-4: import dropped parts of a `time` value](transfer/import_of_times_user-4.md)
 - [`import` refused a CSV file whose first line is `""`](transfer/import_quoted_empty_first_line.md)
+- [leads-4: import trimmed `bytea` and `json` values](transfer/import_trimmed_bytes_leads-4.md)
 - [Two kinds of imported view gave other answers](transfer/imported_views_with_other_answers.md)
+- [assumptions-4: an incomplete listing restored an older backup](transfer/incomplete_listing_assumptions-4.md)
+- [N10: a parent by INHERITS lacked its children's rows](transfer/inherits_parent_N10.md)
+- [subscriptions-17: a NOT NULL constraint that is NOT VALID failed the copy](transfer/invalid_not_null_subscriptions-17.md)
+- [assumptions-5: a deleted duplicate replaced a live row](transfer/key_dropped_and_added_assumptions-5.md)
 - [K59: a backup with a catalog above 16 MiB could not be restored](transfer/large_catalog_restore_K59.md)
 - [upgrades-9: `import` failed on a large table of a `pg_dump --inserts` file](transfer/large_dump_of_inserts_upgrades-9.md)
 - [answers-3: `import` removed a leading space](transfer/leading_space_answers-3.md)
+- [assumptions-10: an incomplete listing was not requested again](transfer/listing_not_retried_assumptions-10.md)
+- [assumptions-16: each retry left a backend waiting for a lock](transfer/lock_wait_leaks_backends_assumptions-16.md)
 - [operator-8: the first row became the header](transfer/lost_first_row_operator-8.md)
 - [operator-12, leads-11: dumps were misread](transfer/misread_dumps_operator-12.md)
+- [subscriptions-16: a table could not take the schema and name of another](transfer/moved_table_key_name_subscriptions-16.md)
+- [subscriptions-10: a partition that was created, filled and truncated kept its rows](transfer/new_partition_truncated_subscriptions-10.md)
+- [wire-8: a slot that was created again after a failover was accepted](transfer/new_slot_after_failover_wire-8.md)
+- [subscriptions-14: a new table of a publication was not listed as ignored](transfer/new_table_not_listed_subscriptions-14.md)
 - [tools-6: `import` omitted rows that were not empty](transfer/omitted_rows_tools-6.md)
 - [bounds-7: a backup with an overflowing index predicate could not be restored](transfer/overflowing_index_predicate_bounds-7.md)
+- [wire-6: a transaction that overlapped CREATE SUBSCRIPTION changed the subscribed table](transfer/overlapping_transaction_changes_table_wire-6.md)
 - [`restore` turned a role's own settings into its limits](transfer/own_settings_in_backups.md)
 - [repairs-2: a role's own setting lifted its limit when an old backup was restored](transfer/own_settings_in_old_backups_repairs-2.md)
 - [leads-13: `restore` accepted a part of another backup](transfer/part_of_another_backup_leads-13.md)
 - [operator-1: a prefix of a Parquet file was committed](transfer/partial_parquet_commit_operator-1.md)
+- [N12: snapshots lacked a partition that was attached and detached again](transfer/partition_attached_and_detached_N12.md)
+- [wire-11: SET EXPRESSION on a partition left the old generated values](transfer/partition_expression_ignored_wire-11.md)
+- [assumptions-1: updates and deletes hit rows of another partition](transfer/partition_keys_change_wrong_row_assumptions-1.md)
+- [subscriptions-9: a changed row filter of a partition caused no copy](transfer/partition_row_filter_ignored_subscriptions-9.md)
 - [leads-12, K69: tables of a dump were loaded in part](transfer/partly_loaded_dump_tables_leads-12.md)
+- [access-10: a password appeared in last_error and the log](transfer/password_in_last_error_access-10.md)
 - [A dumped primary key was cut at a parenthesis in a column name](transfer/primary_key_with_parenthesis_upgrades-4.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
+- [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)
+- [subscriptions-2: a replaced and renamed column was NULL for good](transfer/replaced_column_is_null_subscriptions-2.md)
+- [subscriptions-15: a replaced enum kept its removed labels](transfer/replaced_enum_keeps_labels_subscriptions-15.md)
 - [K59, K61: what `restore` still refuses](transfer/restore_limits_K59.md)
 - [operator-4, operator-18: default settings stopped `restore` and `backup`](transfer/restore_obeys_settings_operator-4.md)
+- [wire-9: a restore of the source that undid only DDL went unnoticed](transfer/restore_undoes_column_wire-9.md)
 - [operator-5: `restore` gave a revoked table back to a role](transfer/restore_widens_privileges_operator-5.md)
+- [access-19: a restored table got the default privileges of its schema](transfer/restore_with_schema_defaults_access-19.md)
+- [backups-2: a restored function read the tables of its definer's schema](transfer/restored_function_path_backups-2.md)
+- [assumptions-7: an update through a root without an identity failed](transfer/root_without_identity_assumptions-7.md)
 - [operator-2, operator-17, K25: types that did not hold the values](transfer/rounded_later_files_operator-2.md)
+- [backups-1: restored rows had the ids of new ones](transfer/row_ids_after_file_restore_backups-1.md)
+- [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
+- [subscriptions-6: a source renamed the labels of other tables](transfer/shared_enum_label_renamed_subscriptions-6.md)
 - [`import` dropped a row of empty strings and a trailing comma, and rounded intervals](transfer/small_import_changes_upgrades-12.md)
+- [wire-12: a source in WIN1252 sorted differently](transfer/source_encoding_order_wire-12.md)
+- [assumptions-14: sslrootcert was ignored with sslmode=require](transfer/sslrootcert_ignored_assumptions-14.md)
+- [leads-3: a large dump lost the rows with a known foreign key value](transfer/staged_import_and_foreign_keys_leads-3.md)
 - [nonces-1, nonces-4: a staged import differed from a direct one](transfer/staged_import_nonces-1.md)
+- [access-1: a subscription called another role's function as the superuser](transfer/subscription_calls_overload_access-1.md)
+- [wire-13: a subscription missed two renames](transfer/subscription_misses_renames_wire-13.md)
 - [operator-3: day and month were swapped](transfer/swapped_day_and_month_operator-3.md)
+- [assumptions-8: transaction_timeout repeated a copy without end](transfer/transaction_timeout_repeats_copy_assumptions-8.md)
+- [subscriptions-1: the subscriber truncated another local table after a client's rename](transfer/truncate_of_other_local_table_subscriptions-1.md)
+- [assumptions-3: the copy had rows that the stream never changed](transfer/two_publications_stale_rows_assumptions-3.md)
+- [operator-7: unannotated Parquet strings were stored as hexadecimal text](transfer/unannotated_parquet_strings_operator-7.md)
 - [answers-2, answers-4, answers-7: three kinds of value were still rounded](transfer/unchecked_values_answers-2.md)
+- [leads-5: a schema change that the source had not flushed was adopted](transfer/unflushed_column_adopted_leads-5.md)
+- [subscriptions-18: CREATE UNIQUE INDEX on a subscribed table raised 55000](transfer/unique_index_refused_subscriptions-18.md)
+- [leads-16: a backup succeeded, but was not listed](transfer/unlisted_backup_leads-16.md)
 - [operator-6 (a, c): definitions that `restore` could not parse](transfer/unparsable_definitions_operator-6.md)
 - [operator-14 (a, b), K61: values that a backup could not restore](transfer/unrestorable_values_operator-14.md)
 - [leads-9: `--upsert` kept the older value](transfer/upsert_order_leads-9.md)
 - [answers-1: `--upsert` refused a file without a `NOT NULL` column](transfer/upsert_required_column_answers-1.md)
+- [user-5: `import --upsert` failed for tables with further keys](transfer/upsert_with_other_keys_user-5.md)
 - [dialect-6: `restore` left out views of a 0.1.0 backup](transfer/views_of_first_format_backups_dialect-6.md)
+- [subscriptions-4: WAIT returned before a schema change below its LSN](transfer/wait_before_schema_change_subscriptions-4.md)
+- [wire-10: WAIT succeeded on a failed subscription for a commit that it lacked](transfer/wait_on_failed_subscription_wire-10.md)
+- [subscriptions-12: rows of 16 MB in the stream exhausted the heap](transfer/wide_rows_exhaust_heap_subscriptions-12.md)
 - [operator-16: `import` filled the wrong column](transfer/wrong_column_operator-16.md)
+- [leads-6: values lacked their XML declarations after a change to text](transfer/xml_changed_to_text_leads-6.md)
 
 ## Testing
 
 - [K9: raising terms at a barrier had no test](testing/barrier_test_K9.md)
 - [K10: five answers at 2 TB were too high](testing/higher_counts_at_scale_K10.md)
 - [The history check's clients moved to other nodes](testing/history_check_client_failover.md)
+- [SubscriptionFaultTest killed the node after its copy had committed](testing/kill_after_subscription_copy.md)
 - [Statements of the documents that contradicted each other](testing/promise_contradictions.md)
 - [dialect-leads: sentences of the manual that were not true](testing/statements_of_the_manual_dialect-leads.md)
 - [A node shut down during a history check](testing/unexplained_shutdown.md)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.transport.ProcessTable;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,8 +29,10 @@ final class NodeDirectoryTest {
 
   @Test
   void refusesALaterFormatVersion() throws IOException {
-    writeIdentity(new Identity(5, 7));
-    assertThatThrownBy(() -> openDirectory(7)).hasMessageContaining("format version 5");
+    int laterVersion = ClusterVersion.LATEST.number() + 1;
+    writeIdentity(new Identity(laterVersion, 7));
+    assertThatThrownBy(() -> openDirectory(7))
+        .hasMessageContaining("format version " + laterVersion);
   }
 
   private NodeDirectory openDirectory(int nodeId) throws IOException {
