@@ -6,7 +6,7 @@ Found by independent test, design-14.
 
 **Cause.** The declaration was reduced to its base type.
 
-**Fix.** A prepared statement keeps the declaration, and each value is assigned to it.
+**Fix.** A prepared statement keeps the declaration, and each value is assigned to it. An array literal that a function ignores is checked too.
 
 **Test.** `StoredTextTest.checksTheDomainsOfParameters`.
 

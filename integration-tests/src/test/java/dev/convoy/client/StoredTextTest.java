@@ -145,6 +145,9 @@ final class StoredTextTest {
     client.assertFails("23514", "EXECUTE get_price(0, NULL)");
     client.assertFails("23514", "EXECUTE get_price(1, '{1,0}')");
     client.assertFails("23502", "EXECUTE get_price(NULL, NULL)");
+    client.execute(
+        "CREATE FUNCTION ignore_prices(prices price[]) RETURNS integer RETURN 1; SELECT ignore_prices('{1}')");
+    client.assertFails("23514", "SELECT ignore_prices('{1,0}')");
     PGobject price = new PGobject();
     price.setType("price");
     price.setValue("0");

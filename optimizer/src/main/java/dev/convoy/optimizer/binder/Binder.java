@@ -19,7 +19,6 @@ import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.types.ObjectKind;
@@ -31,13 +30,11 @@ import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Binds statements against one catalog snapshot. */
 public final class Binder {
@@ -268,22 +265,9 @@ public final class Binder {
     BindingContext context = createContext(Parameters.createValues(List.of()));
     Expression assigned =
         context.coerce(value, refreshType(declaration.type()), CoercionContext.ASSIGNMENT);
-    Object converted = ConstantEvaluator.evaluate(assigned, evaluation);
-    DomainDescriptor domain = DomainDescriptor.findDomain(catalog, declaration).orElse(null);
-    if (domain != null) {
-      Column column = context.ids.createColumn("value", domain.value().type());
-      Expression test = new UserTypes(context).addChecks(column, domain);
-      List<? extends @Nullable Object> elements =
-          !domain.isElementOf(declaration)
-              ? Collections.singletonList(converted)
-              : converted instanceof List<?> array ? array : List.of();
-      for (Object element : elements) {
-        var _ =
-            ConstantEvaluator.evaluate(
-                Expressions.substitute(test, Map.of(column, new Constant(column.type(), element))),
-                evaluation);
-      }
-    }
+
+    new UserTypes(context)
+        .checkValue(ConstantEvaluator.evaluate(assigned, evaluation), declaration);
     return new Constant(
         value.type(),
         ConstantEvaluator.evaluate(context.coerce(assigned, value.type()), evaluation));

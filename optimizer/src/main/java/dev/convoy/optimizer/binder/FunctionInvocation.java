@@ -138,6 +138,16 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
               ? arguments.get(position)
               : context.textNormalizer.bindOtherText(
                   () -> TargetTable.bindDefault(context, parameter));
+      // As in PostgreSQL, reading an array literal checks its elements, even if the body ignores
+      // it.
+      if (parameter.domainId() != null
+          && parameter.type().elementType() != null
+          && value.type().equals(SqlType.UNKNOWN)
+          && !context.textNormalizer.isStoredText()
+          && context.coerce(value, parameter.type()) instanceof Constant array
+          && array.value() != null) {
+        new UserTypes(context).checkValue(array.value(), parameter);
+      }
       // A value that keeps its modifiers can still match a key.
       SqlType type =
           parameter.domainId() == null

@@ -9,6 +9,8 @@ import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -21,6 +23,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.UserTypeFunctions;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -153,6 +156,29 @@ record UserTypes(BindingContext context) {
                 "CASE WHEN (SELECT count(element::%s) FROM unnest($1) AS element) >= 0 THEN $1 END"
                     .formatted(ObjectReferences.Name.of(domain).toSql())),
             List.of(value));
+  }
+
+  /**
+   * Raises 23502 or 23514 at once unless the domain of {@code declaration} contains {@code value}.
+   */
+  void checkValue(@Nullable Object value, ColumnDescriptor declaration) {
+    DomainDescriptor domain =
+        DomainDescriptor.findDomain(context.catalog, declaration).orElse(null);
+    if (domain == null) {
+      return;
+    }
+    Column column = context.ids.createColumn("value", domain.value().type());
+    Expression test = addChecks(column, domain);
+    List<? extends @Nullable Object> elements =
+        !domain.isElementOf(declaration)
+            ? Collections.singletonList(value)
+            : value instanceof List<?> array ? array : List.of();
+    for (Object element : elements) {
+      var _ =
+          ConstantEvaluator.evaluate(
+              Expressions.substitute(test, Map.of(column, new Constant(column.type(), element))),
+              context.factory.getEvaluationContext());
+    }
   }
 
   Expression addChecks(Expression value, DomainDescriptor domain) {
