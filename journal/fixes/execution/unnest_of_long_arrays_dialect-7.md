@@ -8,3 +8,5 @@ In a select list, `unnest` takes 0.09, 0.36 and 3.56 s.
 **Likely cause.** In the plan, the whole array is a key above `Expand`, so it is hashed and compared for each element. The select list was not traced.
 
 No fix was tried: another key changes the plans of correlated queries, and the answers are late, never wrong. `known-issues/dialect-7_unnest_of_long_array.slt` shows it.
+
+The fix of [values-9](lateral_array_join_values-9.md) made the inner join linear, so that test passed. It now has a `LEFT JOIN`, which is still quadratic.
