@@ -6,8 +6,8 @@ Found by independent test, leads-6.
 
 **Cause.** Every change to `text` without a rewrite counted as keeping the output.
 
-**Fix.** Only a change from `varchar` or a text domain does. **Still open:** a `regclass` or similar column in `text_columns` keeps the old name of a renamed object. A version over all names was considered, but would copy the table, and restart a running copy, at each `CREATE`.
+**Fix.** Only a change from `varchar` or a text domain does. The same mistake with `regclass` is wire-13.
 
-**Test.** `SourceChangeTest.followsChange`, "xml becomes text". `KnownSubscriptionIssueTest` shows the open part.
+**Test.** `SourceChangeTest.followsChange`, "xml becomes text".
 
 **Cost.** None.

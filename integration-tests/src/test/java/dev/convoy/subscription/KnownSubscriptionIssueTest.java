@@ -39,15 +39,16 @@ class KnownSubscriptionIssueTest {
   }
 
   @Test
-  void followsRenameOfReferencedTable() throws Exception {
-    source.execute(
-        "CREATE TABLE target (id int); CREATE TABLE links AS SELECT 'target'::regclass AS link; CREATE PUBLICATION links FOR TABLE links");
+  void followsDropOfShortLivedReferencedTable() throws Exception {
+    source.execute("CREATE TABLE links (link regclass); CREATE PUBLICATION links FOR TABLE links");
     convoy.execute(SourceServer.formatCreate("links", server) + " WITH (text_columns = 'link')");
     SourceServer.assertSameRows(source, convoy, "links");
-    source.execute("ALTER TABLE target RENAME TO renamed");
+    source.execute(
+        "CREATE TABLE target (id int); INSERT INTO links VALUES ('target'); DROP TABLE target");
     SourceServer.assertSameRows(source, convoy, "links");
-    List<String> links = convoy.queryRows("TABLE links");
-    KnownIssues.expectFailure("leads-6", () -> assertThat(links).containsExactly("public.renamed"));
+    List<String> expected = source.queryRows("TABLE links");
+    List<String> actual = convoy.queryRows("TABLE links");
+    KnownIssues.expectFailure("wire-13", () -> assertThat(actual).isEqualTo(expected));
   }
 
   @Test

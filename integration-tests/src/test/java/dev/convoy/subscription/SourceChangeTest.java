@@ -288,6 +288,18 @@ class SourceChangeTest {
   }
 
   @Test
+  void followsRenameOfReferencedObject() throws SQLException {
+    changeSource(
+        "CREATE TABLE public.$name (id int); CREATE ROLE $name; CREATE TABLE t AS SELECT 'public.$name'::regclass AS v; CREATE TABLE u AS SELECT '{$name}'::regrole[] AS v");
+    createSubscription(" WITH (text_columns = 'v')");
+    changeSource("ALTER TABLE public.$name RENAME TO $name_new");
+    assertSameRows();
+    assertThat(convoy.queryValue("TABLE t")).isEqualTo("public." + name + "_new");
+    changeSource("ALTER ROLE $name RENAME TO $name_new");
+    assertSameRows("TABLE u");
+  }
+
+  @Test
   void refusesEncodingWithOtherOrder() throws SQLException {
     changeSource("CREATE DATABASE $name TEMPLATE template0 ENCODING 'WIN1252'");
     assertThat(

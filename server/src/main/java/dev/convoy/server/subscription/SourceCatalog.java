@@ -63,13 +63,34 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
       FROM nested JOIN pg_type USING (oid)
       """;
 
-  /** The versions of the enum labels and composite fields of the types in nested. */
+  /** Starts the version of a type whose values print the names of objects. */
+  static final String NAMES_PREFIX = "names:";
+
+  /**
+   * The versions of the enum labels and composite fields of the types in nested, and of the names
+   * that they print.
+   */
   private static final String TYPE_VERSIONS =
       """
       SELECT concat(e.oid, ':', e.xmin) FROM nested JOIN pg_enum e ON enumtypid = nested.oid UNION ALL
       SELECT concat(f.attrelid, ':', f.attnum, ':', f.xmin)
       FROM nested JOIN pg_type USING (oid) JOIN pg_attribute f ON f.attrelid = typrelid AND f.attnum > 0
-      """;
+      UNION ALL SELECT concat('%s', typname, ':', CASE typname
+        WHEN 'regclass' THEN (SELECT sum(hashtext(concat(oid, oid::regclass))) FROM pg_class
+          WHERE oid >= 16384 AND relnamespace::regnamespace::text !~ '^pg_')
+        WHEN 'regtype' THEN (SELECT sum(hashtext(concat(oid, oid::regtype))) FROM pg_type
+          WHERE oid >= 16384 AND typnamespace::regnamespace::text !~ '^pg_')
+        WHEN 'regnamespace' THEN (SELECT sum(hashtext(concat(oid, nspname))) FROM pg_namespace WHERE nspname !~ '^pg_')
+        WHEN 'regconfig' THEN (SELECT sum(hashtext(concat(oid, oid::regconfig))) FROM pg_ts_config)
+        WHEN 'regdictionary' THEN (SELECT sum(hashtext(concat(oid, oid::regdictionary))) FROM pg_ts_dict)
+        WHEN 'regcollation' THEN (SELECT sum(hashtext(concat(oid, oid::regcollation))) FROM pg_collation WHERE oid >= 16384)
+        ELSE CASE
+          WHEN typname ~ '^regproc' THEN (SELECT sum(hashtext(concat(oid, oid::regprocedure))) FROM pg_proc WHERE oid >= 16384)
+          WHEN typname ~ '^regoper' THEN (SELECT sum(hashtext(concat(oid, oid::regoperator))) FROM pg_operator WHERE oid >= 16384)
+          ELSE (SELECT sum(hashtext(concat(oid, rolname))) FROM pg_roles) END END)
+      FROM nested JOIN pg_type USING (oid) WHERE oid < 16384 AND typname ~ '^(reg|aclitem)'
+      """
+          .formatted(NAMES_PREFIX);
 
   /** A column list can name a generated column from version 18 on. */
   private static final String ATTRIBUTES =
@@ -303,7 +324,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
             tree AS (TABLE root UNION ALL
               SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree),
             nested (oid) AS (
-              SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root)) AND atttypid >= 16384 UNION %s)
+              SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE root)) AND attnum > 0 UNION %s)
             SELECT coalesce(sum(hashtextextended(version, 0)), 0) FROM (
               SELECT concat(oid, ':', xmin) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))
               UNION ALL SELECT concat(oid, ':', xmin) FROM pg_class

@@ -36,13 +36,20 @@ record TableChanges(PublishedTable previous, PublishedTable current) {
                     current
                         .findAttribute(old.number())
                         .filter(attribute -> attribute.xmin() == old.xmin())
-                        .map(PublishedTable.Attribute::typeVersions)
+                        .map(TableChanges::listStructureVersions)
                         .filter(
                             versions ->
                                 old.enumDefinition() == null
-                                    ? versions.equals(old.typeVersions())
+                                    ? versions.equals(listStructureVersions(old))
                                     : versions.containsAll(old.typeVersions()))
                         .isPresent());
+  }
+
+  /** Omits the names of objects, or each CREATE would restart the copy. A further copy follows. */
+  private static List<String> listStructureVersions(PublishedTable.Attribute attribute) {
+    return attribute.typeVersions().stream()
+        .filter(version -> !version.startsWith(SourceCatalog.NAMES_PREFIX))
+        .toList();
   }
 
   private boolean hasSameMembership() {
