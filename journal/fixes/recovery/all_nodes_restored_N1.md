@@ -6,7 +6,7 @@ Known before as N1, and reproduced by independent test.
 
 **Cause.** The recovery gate exempted this case, as the documented restore of a file backup.
 
-**Fix.** It is a loss like that of any rolled-back majority: once all data nodes have answered, statements fail with XX001 until `accept-data-loss`.
+**Fix.** It is a loss like that of any rolled-back majority: once all data nodes have answered, statements fail with XX001 until `accept-data-loss`. `cluster start` reports that wait as soon as a node logs it.
 
 The case after a reboot stays open. Every byte that the nodes can read is then that of a cluster which was stopped at the time of the backup, and at most moved to other directories. Only a witness outside the cluster could tell them apart.
 

@@ -123,10 +123,12 @@ record LocalCluster(
     store();
 
     Map<LocalNode, Process> processes = new LinkedHashMap<>();
+    Map<LocalNode, Long> logOffsets = new LinkedHashMap<>();
     for (LocalNode node : stoppedNodes) {
+      logOffsets.put(node, node.getLogFile().toFile().length());
       processes.put(node, startNode(node, nodeOptions));
     }
-    waitUntilUp(members, processes);
+    waitUntilUp(members, processes, logOffsets);
     if (members.isEmpty()) {
       throw new IOException("every node in " + directory + " was removed from the cluster");
     }
@@ -193,7 +195,9 @@ record LocalCluster(
     StopCheck.forNode(node.nodeId()).waitUntilSafe(node.createConnectionOptions(), START_TIMEOUT);
     stopNodes(List.of(node));
     waitUntilUp(
-        new ArrayList<>(List.of(node)), new HashMap<>(Map.of(node, startNode(node, nodeOptions))));
+        new ArrayList<>(List.of(node)),
+        new HashMap<>(Map.of(node, startNode(node, nodeOptions))),
+        Map.of());
   }
 
   /** Returns the number of {@code nodes} that were running. */
@@ -222,7 +226,8 @@ record LocalCluster(
   }
 
   /** Takes the nodes that turn out to be removed out of {@code members}. */
-  private void waitUntilUp(List<LocalNode> members, Map<LocalNode, Process> processes)
+  private void waitUntilUp(
+      List<LocalNode> members, Map<LocalNode, Process> processes, Map<LocalNode, Long> logOffsets)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
     long nextMembershipCheck = System.nanoTime();
@@ -234,6 +239,9 @@ record LocalCluster(
             stopRemovedNode(node, processes.remove(node));
             members.remove(node);
             break;
+          }
+          if (logOffsets.containsKey(node)) {
+            requireNoLoss(node, logOffsets.get(node));
           }
         }
         for (Map.Entry<LocalNode, Process> started : processes.entrySet()) {
@@ -256,6 +264,16 @@ record LocalCluster(
         Thread.sleep(POLL_PERIOD);
       }
       DurableFiles.replaceFile(node.getJoinMarker(), new byte[0]);
+    }
+  }
+
+  /** Throws if {@code node} has logged a wait that only an operator ends. */
+  private static void requireNoLoss(LocalNode node, long logOffset) throws IOException {
+    Optional<String> line = node.findLogLine(logOffset, "run 'convoy admin accept-data-loss'");
+    if (line.isPresent()) {
+      throw new IOException(
+          "node %d has found a loss of data; it keeps running, and has logged:%n%s"
+              .formatted(node.nodeId(), line.get()));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine;
 
@@ -108,6 +110,17 @@ record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
       return NodeState.RECOVERING;
     } finally {
       connection.disconnect();
+    }
+  }
+
+  /** Returns the first line after the byte {@code offset} of the log that has {@code text}. */
+  Optional<String> findLogLine(long offset, String text) throws IOException {
+    try (InputStream input = Files.newInputStream(getLogFile())) {
+      input.skipNBytes(offset);
+      return new String(input.readAllBytes(), StandardCharsets.ISO_8859_1)
+          .lines()
+          .filter(line -> line.contains(text))
+          .findFirst();
     }
   }
 

@@ -2,6 +2,8 @@ package dev.convoy.cluster;
 
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 
 /**
  * The counters of sequences. No rollback undoes their changes. Each {@code cancellationCheck} runs
@@ -19,6 +21,20 @@ public interface Sequences {
 
   /** Returns the position after all values that nodes have cached. */
   SequencePosition readPosition(RelationDescriptor.Sequence sequence, Runnable cancellationCheck);
+
+  /**
+   * As {@link #readPosition}, for a caller that copies the position. Throws 55000 if a loss of data
+   * has made it uncertain, which the copy would hide.
+   */
+  SequencePosition readCertainPosition(
+      RelationDescriptor.Sequence sequence, Runnable cancellationCheck);
+
+  static SqlException createUnknownPosition(RelationDescriptor.Sequence sequence) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the position of sequence \"%s\" is unknown after a loss of data; call setval with a value beyond all that are in use"
+            .formatted(sequence.name()));
+  }
 
   /** Takes effect for each statement that starts afterwards, on every node. */
   void setPosition(

@@ -3,11 +3,14 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -89,7 +92,7 @@ final class RestoredMeaningTest {
   }
 
   @Test
-  void keepsNewRowsApartFromRestoredOnesInACopiedDirectory() throws SQLException {
+  void keepsNewRowsApartFromRestoredOnesInACopiedDirectory() throws IOException, SQLException {
     Path repository = directory.resolve("repository");
     try (TestCluster cluster = new TestCluster(1, 2)) {
       String data = cluster.getDataDirectory(1).toString();
@@ -100,7 +103,18 @@ final class RestoredMeaningTest {
         client.execute("INSERT INTO loads SELECT generate_series(1, 2000)");
       }
       runCommand(cluster, "backup", "--repository", repository).getCheckedOutput();
-      restartNode(cluster, "sh", "-c", "rm -r \"$0\" && mv \"$1\" \"$0\"", data, copy);
+      // As after a reboot, no sync record shows that the copy is old.
+      String syncRecords =
+          HexFormat.of().formatHex(DurableFiles.readFile(Path.of(data, "cluster-id")).orElseThrow())
+              + "-*";
+      restartNode(
+          cluster,
+          "sh",
+          "-c",
+          "rm -rf \"$0\" /dev/shm/convoy-$(id -u)/$2 && mv \"$1\" \"$0\"",
+          data,
+          copy,
+          syncRecords);
       runCommand(cluster, "restore", "--repository", repository).getCheckedOutput();
       try (SqlClient client = cluster.connectAs(1, "convoy")) {
         client.execute("INSERT INTO loads SELECT generate_series(-200, -1)");

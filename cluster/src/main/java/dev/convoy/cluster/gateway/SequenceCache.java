@@ -69,6 +69,16 @@ final class SequenceCache implements Sequences {
   }
 
   @Override
+  public SequencePosition readCertainPosition(
+      RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
+    MetadataReply.AllocatedValues values = allocateBlock(sequence, 0, cancellationCheck);
+    if (Objects.equals(values.isUncertain(), true)) {
+      throw Sequences.createUnknownPosition(sequence);
+    }
+    return values.position();
+  }
+
+  @Override
   public void setPosition(
       RelationDescriptor.Sequence sequence, SequencePosition position, Runnable cancellationCheck) {
     try {

@@ -378,10 +378,13 @@ final class TableWriter {
       return replacedIds;
     }
 
-    /** Skewed keys fill few buffers, which may then be larger. Many indexes make all smaller. */
+    /**
+     * Skewed keys fill few buffers, which may then be larger. Many indexes make all smaller. Every
+     * shard receives a copy of a replicated table's buffer.
+     */
     private long getMaxBytes() {
       return memory.getBufferBytes()
-          / Math.max(1, buffers.size())
+          / (isReplicated() ? shardMap.shardCount() : Math.max(1, buffers.size()))
           / (memory.isShareExceeded() ? 16 : 1);
     }
 

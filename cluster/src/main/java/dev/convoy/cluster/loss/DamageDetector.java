@@ -80,9 +80,22 @@ final class DamageDetector {
                     && part.droppedColumnCount() <= droppedCount)) {
       return Optional.of(TableDamage.Cause.FORGOTTEN_COLUMNS);
     }
-    return violatesNotNull(table, parts.keySet())
-        ? Optional.of(TableDamage.Cause.VIOLATED_NOT_NULL)
-        : Optional.empty();
+    ShardScanner scanner =
+        new ShardScanner(gateway, snapshot, RecoveredColumns.removeConstraints(table));
+    try {
+      if (!LostLabels.findIn(scanner, parts.keySet()).ordinals().isEmpty()) {
+        return Optional.of(TableDamage.Cause.FORGOTTEN_COLUMNS);
+      }
+      return violatesNotNull(table, scanner, parts.keySet())
+          ? Optional.of(TableDamage.Cause.VIOLATED_NOT_NULL)
+          : Optional.empty();
+    } catch (SqlException e) {
+      if (e.getState() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      // Its queries fail too. One corrupt file must not keep all tables unavailable.
+      return Optional.empty();
+    }
   }
 
   /** A shard with a commit in a table has the commit that created it. */
@@ -148,21 +161,12 @@ final class DamageDetector {
   }
 
   /** The lost entries may have dropped the constraint or its column, and plans rely on it. */
-  private boolean violatesNotNull(TableDescriptor table, Set<Integer> shardIds) {
-    ShardScanner scanner =
-        new ShardScanner(gateway, snapshot, RecoveredColumns.removeConstraints(table));
-    try {
-      // Dropping a key column gives the table a new id.
-      return IntStream.range(0, table.columns().size())
-          .filter(ordinal -> !table.columns().get(ordinal).isNullable())
-          .filter(ordinal -> !table.primaryKey().contains(ordinal))
-          .anyMatch(ordinal -> scanner.hasNull(shardIds, ordinal));
-    } catch (SqlException e) {
-      if (e.getState() != SqlState.DATA_CORRUPTED) {
-        throw e;
-      }
-      // Its queries fail too. One corrupt file must not keep all tables unavailable.
-      return false;
-    }
+  private static boolean violatesNotNull(
+      TableDescriptor table, ShardScanner scanner, Set<Integer> shardIds) {
+    // Dropping a key column gives the table a new id.
+    return IntStream.range(0, table.columns().size())
+        .filter(ordinal -> !table.columns().get(ordinal).isNullable())
+        .filter(ordinal -> !table.primaryKey().contains(ordinal))
+        .anyMatch(ordinal -> scanner.hasNull(shardIds, ordinal));
   }
 }

@@ -43,8 +43,9 @@ final class RecoveredTableWriter {
    * rowIds}.
    */
   void copyRows(RecoveredRows.Reason reason, Collection<Integer> shardIds, Roaring64Bitmap rowIds) {
+    LostLabels labels = LostLabels.findIn(source, shardIds);
     shardIds.forEach(
-        shardId -> source.readRows(shardId, rowIds, rows -> insertRows(shardId, rows)));
+        shardId -> source.readRows(shardId, rowIds, rows -> insertRows(shardId, rows, labels)));
     if (target != null) {
       // The id of a new table is also its relation id.
       transaction.putEntry(
@@ -60,7 +61,7 @@ final class RecoveredTableWriter {
     }
   }
 
-  private void insertRows(int shardId, Batch rows) {
+  private void insertRows(int shardId, Batch rows, LostLabels labels) {
     if (rows.getRowCount() == 0) {
       return;
     }
@@ -73,13 +74,13 @@ final class RecoveredTableWriter {
                   0,
                   SchemaNames.isUserSchema(table.schema()) ? table.schema() : SchemaNames.PUBLIC,
                   name,
-                  table.columns(),
+                  labels.convertColumns(table.columns()),
                   table.distribution(),
                   table.shardKey(),
                   List.of(),
                   List.of()));
     }
-    transaction.insertRows(target, rows);
+    transaction.insertRows(target, labels.convertRows(rows));
     nonEmptyShardIds.add(shardId);
     rowCount += rows.getRowCount();
   }

@@ -127,7 +127,7 @@ public final class MetadataState implements ReplicatedState {
         return new MetadataReply.AllocatedId(catalog.allocateTableId());
       }
       case MetadataCommand.AllocateValues(var sequence, long maxCount) -> {
-        return catalog.getSequences().allocateValues(sequence, maxCount);
+        return catalog.getSequences().allocateValues(sequence, maxCount, clusterVersion);
       }
       case MetadataCommand.SetSequencePosition set -> setSequencePosition(set);
       case MetadataCommand.ExpireEpochs(List<Long> expired) -> expired.forEach(epochs::expire);

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SequencePosition;
@@ -8,6 +9,7 @@ import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -49,16 +51,17 @@ final class SequenceCounters {
   @Tag("SequenceCounter")
   record Counter(Key key, SequencePosition position, boolean isUncertain, List<Long> nonces) {}
 
-  MetadataReply allocateValues(RelationDescriptor.Sequence sequence, long maxCount) {
+  MetadataReply allocateValues(
+      RelationDescriptor.Sequence sequence, long maxCount, ClusterVersion version) {
     Counter counter = getCounter(sequence);
     if (maxCount == 0) {
-      return new MetadataReply.AllocatedValues(counter.position(), 0);
+      return new MetadataReply.AllocatedValues(
+          counter.position(),
+          0,
+          (counter.isUncertain() && version.isAtLeast(ClusterVersion.V5)) ? true : null);
     }
     if (counter.isUncertain()) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the position of sequence \"%s\" is unknown after a loss of data; call setval with a value beyond all that are in use"
-              .formatted(sequence.name()));
+      throw Sequences.createUnknownPosition(sequence);
     }
     SequenceOptions options = sequence.options();
     long firstValue = getNextValue(sequence, counter.position());
@@ -67,7 +70,7 @@ final class SequenceCounters {
     SequencePosition position =
         new SequencePosition(firstValue + furtherCount * options.increment(), true);
     putCounter(new Counter(counter.key(), position, false, counter.nonces()));
-    return new MetadataReply.AllocatedValues(position, furtherCount + 1);
+    return new MetadataReply.AllocatedValues(position, furtherCount + 1, null);
   }
 
   private static long getNextValue(

@@ -19,10 +19,16 @@ record PassPlanner(Snapshot snapshot, ReshardProgress progress) {
   /** The first copy of a table with more rows is a pass of its own. */
   private static final long MAX_SMALL_ROW_COUNT = 100_000;
 
-  /** Returns the tables and ready indexes that have changed since their last pass. */
+  /**
+   * Returns the tables and ready indexes that have had no pass, or have changed since their last. A
+   * table without a logged write can have the rows of commits that the metadata group has lost.
+   */
   List<CopyPass.Item> listStaleItems() {
     return listItems().stream()
-        .filter(item -> snapshot.getTableVersion(item.table().tableId()) > item.baseVersion())
+        .filter(
+            item ->
+                item.baseVersion() == 0
+                    || snapshot.getTableVersion(item.table().tableId()) > item.baseVersion())
         .toList();
   }
 

@@ -10,6 +10,7 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +31,8 @@ final class SequenceCountersTest {
   }
 
   private long allocateLastValue(RelationDescriptor.Sequence sequence, long count) {
-    return ((MetadataReply.AllocatedValues) counters.allocateValues(sequence, count))
+    return ((MetadataReply.AllocatedValues)
+            counters.allocateValues(sequence, count, ClusterVersion.LATEST))
         .position()
         .lastValue();
   }

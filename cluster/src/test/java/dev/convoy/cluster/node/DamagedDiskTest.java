@@ -2,6 +2,7 @@ package dev.convoy.cluster.node;
 
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.node.FileCorruptionTest.Damage;
 import dev.convoy.types.SqlState;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.assertj.core.extractor.Extractors;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,30 @@ final class DamagedDiskTest {
 
       assertThat(intact.read(1)).hasSize((int) rowCount);
       assertFailsWith(SqlState.DATA_CORRUPTED, () -> damaged.read(1));
+    }
+  }
+
+  @Test
+  void truncatesTheLogAfterMappedSegmentIsDeleted() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, ROW_COUNT);
+      Accounts other = Accounts.create(cluster, "other");
+      AtomicLong nextId = new AtomicLong(other.insertUntilLogsAreTruncated(1, 0));
+      assertThat(cluster.listFiles(1, "replicas/shard-0/work/.*"))
+          .isNotEmpty()
+          .allSatisfy(Damage.DELETION::applyTo);
+      Path lastLogFile = cluster.listFiles(1, "replicas/shard-0/log/.*[.]log").getLast();
+
+      TestCluster.waitUntil(
+          lastLogFile + " is deleted",
+          () -> {
+            // A commit can fail while the replica restarts.
+            var _ =
+                catchThrowable(() -> other.commitInsert(1, nextId.get(), nextId.addAndGet(100)));
+            return Files.notExists(lastLogFile);
+          });
+      assertThat(accounts.read(1)).hasSize(ROW_COUNT);
     }
   }
 

@@ -90,7 +90,8 @@ public record SequenceWriter(StatementContext context) {
       return sequence;
     }
     Sequence copy = replaceCounter(sequence);
-    counters.setPosition(copy, position, cancellationCheck);
+    counters.setPosition(
+        copy, counters.readCertainPosition(sequence, cancellationCheck), cancellationCheck);
     return copy;
   }
 

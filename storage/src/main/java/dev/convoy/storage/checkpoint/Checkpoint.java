@@ -18,6 +18,7 @@ import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
 import dev.convoy.types.io.ByteWriter;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,6 +165,10 @@ public final class Checkpoint implements AutoCloseable {
       }
       for (StoredSegment stored : table.segments().listSegments()) {
         File file = new File(getSegmentFileName(stored.id()), stored.checksum());
+        if (Files.notExists(stored.segment().getPath())) {
+          // The replica restarts, and links the file of its snapshot or writes it from its log.
+          throw new SyncFailedException(stored.segment().getPath() + " is missing");
+        }
         stored.segment().sync(path -> hasChecksum(path, file.checksum()));
         Files.createLink(directory.resolve(file.name()), stored.segment().getPath());
         files.add(file);
