@@ -68,7 +68,14 @@ final class RepeatedAggregates {
 
   static boolean dependsOnInputOrder(PlanNode node, PlanProperties properties) {
     return switch (node) {
-      case Aggregate aggregate -> aggregate.aggregates().stream().anyMatch(Determinism::canDiffer);
+      case Aggregate aggregate ->
+          aggregate.aggregates().stream()
+              .anyMatch(
+                  call ->
+                      Determinism.canDiffer(call)
+                          || (Determinism.dependsOnOrderOfPeers(call)
+                              && hasTies(
+                                  properties, aggregate.input(), aggregate.keys(), call.order())));
       case Window window ->
           window.calls().stream().anyMatch(Determinism::dependsOnOrderOfPeers)
               && hasTies(properties, window.input(), window.partitionKeys(), window.order());

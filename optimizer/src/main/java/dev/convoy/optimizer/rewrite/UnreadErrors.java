@@ -17,6 +17,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlState;
 import java.util.Map;
@@ -45,7 +46,8 @@ public final class UnreadErrors {
     if (Plans.containsMatch(
         boundPlan,
         node ->
-            NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::hasSideEffect))) {
+            NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::hasSideEffect)
+                || hasUnguardedSetval(node))) {
       return false;
     }
     if (!Plans.containsMatch(boundPlan, node -> node.getInputs().size() > 1)
@@ -59,6 +61,19 @@ public final class UnreadErrors {
                 || node instanceof With
                 || NodeExpressions.getExpressions(node).stream()
                     .anyMatch(ExpressionFailures::canRaiseAfterRewrite));
+  }
+
+  /**
+   * {@link ErrorColumns} guards setval only in a projection, against the failed rows of its input.
+   */
+  private static boolean hasUnguardedSetval(PlanNode node) {
+    return (!(node instanceof Project) && setsSequence(node))
+        || (node instanceof Apply apply
+            && Plans.containsMatch(apply.right(), UnreadErrors::setsSequence));
+  }
+
+  private static boolean setsSequence(PlanNode node) {
+    return NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::setsSequence);
   }
 
   /**
@@ -88,12 +103,15 @@ public final class UnreadErrors {
     return !isSorted && canRaiseUnreadError(boundPlan);
   }
 
-  /** Returns whether two executions of {@code boundPlan} return equal rows. */
+  /** Returns whether two executions of {@code boundPlan} return identical rows. */
   public static boolean isRepeatable(PlanNode boundPlan) {
     PlanProperties properties = new PlanProperties();
     return !properties.isVolatile(boundPlan)
         && !Plans.containsMatch(
-            boundPlan, node -> RepeatedAggregates.dependsOnInputOrder(node, properties));
+            boundPlan,
+            node ->
+                RepeatedAggregates.dependsOnInputOrder(node, properties)
+                    || Determinism.choosesRepresentation(node));
   }
 
   private static boolean readsAllRows(PlanNode node) {

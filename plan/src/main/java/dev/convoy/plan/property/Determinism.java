@@ -1,5 +1,6 @@
 package dev.convoy.plan.property;
 
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
@@ -13,6 +14,7 @@ import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.RecursiveUnion;
+import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
@@ -20,6 +22,7 @@ import dev.convoy.plan.node.WindowFrame;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides which operators may be evaluated twice, or on each copy of replicated rows, with equal
@@ -85,6 +88,43 @@ public final class Determinism {
     };
   }
 
+  /** As {@link #dependsOnOrderOfPeers(WindowCall)}. DISTINCT breaks ties by the arguments. */
+  public static boolean dependsOnOrderOfPeers(AggregateCall call) {
+    return AggregateRegistry.isOrderSensitive(call.name())
+        && !call.isDistinct()
+        && !call.order().stream().map(SortKey::column).toList().containsAll(call.arguments());
+  }
+
+  /**
+   * Returns whether {@code node} returns one of several equal values, such as 1.0 or 1.00,
+   * depending on the order of its input.
+   */
+  public static boolean choosesRepresentation(PlanNode node) {
+    Stream<Column> chosenColumns =
+        switch (node) {
+          case Aggregate aggregate ->
+              Stream.concat(
+                  aggregate.keys().stream(),
+                  aggregate.aggregates().stream().flatMap(Determinism::streamComparedColumns));
+          case Window window ->
+              window.calls().stream()
+                  .filter(call -> isExtremum(call.name()))
+                  .map(WindowCall::output);
+          default -> Stream.empty();
+        };
+    return chosenColumns.anyMatch(column -> !column.type().isEqualityIdentity());
+  }
+
+  private static Stream<Column> streamComparedColumns(AggregateCall call) {
+    return Stream.concat(
+        call.order().stream().map(SortKey::column),
+        call.isDistinct() || isExtremum(call.name()) ? call.arguments().stream() : Stream.empty());
+  }
+
+  private static boolean isExtremum(String name) {
+    return name.equals("min") || name.equals("max");
+  }
+
   /**
    * Returns whether the value of {@code call} can depend on the order of rows that sort equally.
    */
@@ -105,7 +145,7 @@ public final class Determinism {
    * order of the rows.
    */
   private static boolean isOrderIndependent(AggregateCall call) {
-    if (call.isDistinct() || call.name().equals("min") || call.name().equals("max")) {
+    if (call.isDistinct() || isExtremum(call.name())) {
       return ORDER_INDEPENDENT_NAMES.contains(call.name())
           && (call.name().equals("count")
               || call.arguments().getFirst().type().isEqualityIdentity());

@@ -3,8 +3,10 @@ package dev.convoy.server.session;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
@@ -36,8 +38,14 @@ record CursorRunner(Session session, SessionObjects objects, TransactionState tr
                 ? cursor.fetchRows(fetch.rowCount(), false)
                 : cursor.startFetch(fetch.rowCount());
     if (!fetch.isMove()) {
+      // The labels of an enum may have been renamed since DECLARE.
+      ResultColumns columns = rows.columns();
+      List<SqlType> types = columns.types().stream().map(session::refreshType).toList();
       return new StatementResult.Rows(
-          rows.columns(), source, rows.objectNames(), rowCount -> "FETCH " + rowCount);
+          new ResultColumns(columns.names(), types, columns.declaredTypes()),
+          source,
+          rows.objectNames(),
+          rowCount -> "FETCH " + rowCount);
     }
     long rowCount = 0;
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
