@@ -29,3 +29,14 @@ The counts do not prove that an index row has the values of its table row. Resha
 ## Cost
 
 About 150 bytes on the gateway for each statement and shard. After a conflict or a rollback to a savepoint, the commit takes one metadata read and one parallel read of the affected shards. No format changes.
+
+The live load was run with `bench freight run --change-form batch --change-rate 30000 --change-connections 18 --warm-up 8 --duration 12`, on three nodes with 8 shards and a million shipments,
+on one otherwise idle machine with 32 cores. The second build has this check, no retained prepares, the [order of batches](batch_order.md), and the other fixes of that time.
+
+| Build | Changed rows a second, median and range of 3 runs | Retries |
+|---|---|---|
+| 0.3.0 | 14,436 (11,401 to 14,893) | 8 to 12 |
+| With the fixes | 15,061 (12,151 to 15,182) | 13 to 19 |
+
+The ranges overlap, so these short runs show no loss of throughput. They ended before their answers were checked. Separate runs of the forms `values` and `batch`, with 200,000 shipments, had no wrong answer and no wrong checksum.
+Batches that alternate tables under contention were not measured.
