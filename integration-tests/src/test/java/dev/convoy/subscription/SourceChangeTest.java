@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** Changes that the source's stream describes incompletely. Each test has a schema of its own. */
 class SourceChangeTest {
@@ -297,6 +299,21 @@ class SourceChangeTest {
     assertThat(convoy.queryValue("TABLE t")).isEqualTo("public." + name + "_new");
     changeSource("ALTER ROLE $name RENAME TO $name_new");
     assertSameRows("TABLE u");
+  }
+
+  @Test
+  void keepsSubscriptionIfMessageFails() throws SQLException {
+    changeSource("CREATE TABLE t (id int)");
+    createSubscription("");
+    try (SqlClient client = openConvoy()) {
+      client
+          .connection()
+          .unwrap(BaseConnection.class)
+          .getQueryExecutor()
+          .setPreferQueryMode(PreferQueryMode.SIMPLE);
+      client.assertFails("25001", "DROP SUBSCRIPTION " + name + "; SELECT 1 / 0");
+    }
+    assertThat(convoy.queryRows("SELECT name FROM convoy.subscriptions")).containsExactly(name);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.convoy.server.protocol;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.SubscriptionStatement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.activity.SessionActivity;
@@ -257,6 +258,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     if (statements.isEmpty()) {
       writer.writeEmpty('I');
     }
+    rejectEarlyCommit(statements);
     for (int index = 0; index < statements.size(); index++) {
       Portal portal =
           new Portal(new PreparedQuery(statements.get(index), List.of()), List.of(), List.of());
@@ -269,6 +271,19 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     }
     // No reservation covers its syntax tree.
     session.getObjects().closePortal("");
+  }
+
+  /** A subscription statement commits at once, so an error of a later one could not undo it. */
+  private static void rejectEarlyCommit(List<ParsedStatement> statements) {
+    for (int index = 0; index < statements.size() - 1; index++) {
+      if (statements.get(index).statement() instanceof Statement.SubscriptionCommand command
+          && command.statement().action() != SubscriptionStatement.Action.WAIT) {
+        throw new SqlException(
+            SqlState.ACTIVE_SQL_TRANSACTION,
+            command.statement().getCommandTag()
+                + " cannot run inside a transaction block; send the following statements in another message");
+      }
+    }
   }
 
   private void parseQuery(Message message) throws IOException {
