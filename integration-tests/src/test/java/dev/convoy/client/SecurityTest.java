@@ -9,6 +9,7 @@ import dev.convoy.server.NodePorts;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.testsupport.PortRange;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -231,9 +232,11 @@ class SecurityTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE - 2)
+  @Order(Integer.MAX_VALUE - 3)
   @Timeout(180)
   void acceptsOnlyTheChangedPasswordAfterAnImmediateCrash() throws Exception {
+    Files.copy(
+        directory.resolve("node-1/administrator-password"), directory.resolve("initial-password"));
     try (SqlClient client = connect("require", "convoy", readPassword())) {
       client.execute("ALTER ROLE convoy PASSWORD 'changed'");
       stopNodes();
@@ -251,7 +254,7 @@ class SecurityTest {
 
   /** Leaves the cluster without a majority. The previous test has changed the password. */
   @Test
-  @Order(Integer.MAX_VALUE - 1)
+  @Order(Integer.MAX_VALUE - 2)
   @Timeout(180)
   void acceptsNoPasswordThatIsOnlyInTheLog() throws Exception {
     startNode(2);
@@ -270,7 +273,7 @@ class SecurityTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE)
+  @Order(Integer.MAX_VALUE - 1)
   @Timeout(300)
   void acceptsOnlyTheRecoveryPasswordWithoutASavedCopy() throws Exception {
     stopNodes();
@@ -289,6 +292,24 @@ class SecurityTest {
         "1=127.0.0.1:%d\n3=127.0.0.1:%d\n".formatted(port + 2 * NodePorts.COUNT, port));
     startNode(3);
     assertThat(fetchMetrics(readPassword())).contains("cannot check the password").endsWith("503");
+  }
+
+  /** Node 1 has the files of a node that was down during the changes of the password. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @Timeout(180)
+  void refusesAReplacedPasswordOnAnIsolatedNode() throws Exception {
+    stopNodes();
+    Files.writeString(
+        directory.resolve("peers"),
+        "1=127.0.0.1:%d\n2=127.0.0.1:%d\n".formatted(port, port + NodePorts.COUNT));
+    Files.copy(
+        directory.resolve("initial-password"),
+        directory.resolve("node-1/administrator-password"),
+        StandardCopyOption.REPLACE_EXISTING);
+    startNode(1);
+    String response = fetchMetrics(readPassword());
+    KnownIssues.expectFailure("N18", () -> assertThat(response).doesNotEndWith("200"));
   }
 
   /** Waits until the node listens. */

@@ -15,6 +15,7 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -33,8 +34,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds statements against one catalog snapshot. */
 public final class Binder {
@@ -48,6 +51,7 @@ public final class Binder {
   private final SearchPath searchPath;
   private final EvaluationContext evaluation;
   private final SqlFunctionProvider functions;
+  private final Consumer<String> usageCheck;
 
   public Binder(Catalog catalog, EvaluationContext evaluation, SqlFunctionProvider functions) {
     this(catalog, SearchPath.DEFAULT, evaluation, functions);
@@ -58,6 +62,20 @@ public final class Binder {
       SearchPath searchPath,
       EvaluationContext evaluation,
       SqlFunctionProvider functions) {
+    this(catalog, searchPath, evaluation, functions, _ -> {});
+  }
+
+  /**
+   * {@code usageCheck} receives each schema in which an argument of EXECUTE, or a statement of a
+   * write set, looks up a name.
+   */
+  public Binder(
+      Catalog catalog,
+      SearchPath searchPath,
+      EvaluationContext evaluation,
+      SqlFunctionProvider functions,
+      Consumer<String> usageCheck) {
+    this.usageCheck = usageCheck;
     this.searchPath = searchPath;
     this.catalog = catalog;
     this.evaluation = evaluation;
@@ -179,7 +197,7 @@ public final class Binder {
 
   /** Evaluates an argument of EXECUTE as a value of {@code type}. */
   public Constant evaluateArgument(Term argument, SqlType type) {
-    BindingContext context = createContext(Parameters.createValues(List.of()));
+    BindingContext context = createCheckingContext();
     Expression value =
         context.coerceArgument(
             "EXECUTE",
@@ -306,7 +324,25 @@ public final class Binder {
 
   /** Checks no privileges: the caller first binds one statement of {@code form} by itself. */
   public WriteSetBinder createWriteSetBinder(WriteSetBinder.Form form) {
-    return WriteSetBinder.create(createContext(Parameters.createValues(List.of())), form);
+    return WriteSetBinder.create(createCheckingContext(), form);
+  }
+
+  /** Returns the context for text of a client that is no whole statement. */
+  private BindingContext createCheckingContext() {
+    BindingContext context = createContext(Parameters.createValues(List.of()));
+    context.readListener =
+        new ReadListener() {
+          @Override
+          public void handleRead(String schema, String name, @Nullable ViewDescriptor view) {
+            handleSchemaUse(schema);
+          }
+
+          @Override
+          public void handleSchemaUse(String schema) {
+            usageCheck.accept(schema);
+          }
+        };
+    return context;
   }
 
   private BindingContext createContext(Parameters parameters) {

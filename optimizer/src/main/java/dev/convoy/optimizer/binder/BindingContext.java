@@ -176,6 +176,16 @@ final class BindingContext {
     }
   }
 
+  /** Reports a table or view that a FROM clause names. */
+  void recordRead(String schema, String name) {
+    // Only a function with a quoted body looks up its names at each call.
+    if (!expandedPolicies.isEmpty() && textNormalizer.isStoredText()) {
+      readListener.handlePolicyRead(schema, name, readingView);
+    } else {
+      readListener.handleRead(schema, name, readingView);
+    }
+  }
+
   <T> T bindNested(Supplier<T> binding) {
     if (++queryDepth > MAX_QUERY_DEPTH || ++queryCount > MAX_QUERY_COUNT) {
       throw new SqlException(

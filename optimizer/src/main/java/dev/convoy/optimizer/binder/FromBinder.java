@@ -275,7 +275,7 @@ final class FromBinder {
   }
 
   private void addDependency(String schema, String name) {
-    context.readListener.handleRead(schema, name, context.readingView);
+    context.recordRead(schema, name);
     context.dependencies.add(new QualifiedName(schema, name));
   }
 

@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multisets;
 import dev.convoy.parser.NameLists;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
@@ -65,6 +68,7 @@ record FunctionBinder(BindingContext context) {
       throw createDuplicateFailure(function);
     }
     checkReplacement(previous, function);
+    checkCapturedCalls(previous, function);
     return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
   }
 
@@ -239,6 +243,43 @@ record FunctionBinder(BindingContext context) {
               + function.functionName()
               + " while definitions call it");
     }
+  }
+
+  /**
+   * A stored call takes the oldest overload that matches it exactly. So {@code function} may not
+   * begin to match the calls of a newer one, by a new default or parameter name.
+   */
+  private void checkCapturedCalls(FunctionDescriptor previous, FunctionDescriptor function) {
+    List<ColumnDescriptor> required = listRequiredParameters(function);
+    boolean acceptsMoreCalls =
+        required.size() < listRequiredParameters(previous).size()
+            || !Lists.transform(function.parameters(), ColumnDescriptor::name)
+                .equals(Lists.transform(previous.parameters(), ColumnDescriptor::name));
+    for (FunctionDescriptor other : context.catalog.listFunctions(function.functionName())) {
+      if (acceptsMoreCalls
+          && other.schema().equals(previous.schema())
+          && other.relationId() > previous.relationId()
+          && containsTypes(other.parameters(), required)
+          && containsTypes(function.parameters(), listRequiredParameters(other))
+          && hasDependents(other)) {
+        throw SqlException.createUnsupported(
+            "adding a default or a parameter name to function %s while definitions call its overload %s"
+                .formatted(previous.name(), other.name()));
+      }
+    }
+  }
+
+  private static List<ColumnDescriptor> listRequiredParameters(FunctionDescriptor function) {
+    return function.parameters().stream()
+        .filter(parameter -> parameter.defaultSql() == null)
+        .toList();
+  }
+
+  private static boolean containsTypes(
+      List<ColumnDescriptor> parameters, List<ColumnDescriptor> subset) {
+    return Multisets.containsOccurrences(
+        HashMultiset.create(Lists.transform(parameters, ColumnDescriptor::type)),
+        HashMultiset.create(Lists.transform(subset, ColumnDescriptor::type)));
   }
 
   private static boolean hasDefaults(FunctionDescriptor function) {

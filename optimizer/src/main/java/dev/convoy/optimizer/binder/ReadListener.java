@@ -15,6 +15,15 @@ public interface ReadListener {
    */
   void handleRead(String schema, String name, @Nullable ViewDescriptor enclosingView);
 
+  /** As {@link #handleRead}, for a name in a policy, whose schema its author has looked up. */
+  default void handlePolicyRead(
+      String schema, String name, @Nullable ViewDescriptor enclosingView) {
+    handleRead(schema, name, enclosingView);
+  }
+
+  /** Receives the schema of a sequence that the statement names in a literal. */
+  default void handleSchemaUse(String schema) {}
+
   /**
    * Returns what receives the ordinal of each column that the statement reads of a relation, also
    * of the target of a write. Null spares tracking the columns.

@@ -41,6 +41,16 @@ final class VolatileReads implements ReadListener {
   }
 
   @Override
+  public void handlePolicyRead(String schema, String name, @Nullable ViewDescriptor view) {
+    delegate.handlePolicyRead(schema, name, view);
+  }
+
+  @Override
+  public void handleSchemaUse(String schema) {
+    delegate.handleSchemaUse(schema);
+  }
+
+  @Override
   public @Nullable IntConsumer findColumnListener(
       String schema, String name, @Nullable ViewDescriptor view) {
     IntConsumer listener = delegate.findColumnListener(schema, name, view);

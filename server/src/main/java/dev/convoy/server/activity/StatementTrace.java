@@ -60,6 +60,7 @@ public final class StatementTrace {
   private volatile LongSupplier withheldBytes = () -> 0;
   private volatile boolean retainsPlan;
   private volatile boolean readsLastQuery;
+  private volatile @Nullable String roleName;
   private volatile boolean hidesSourceValues;
   private volatile boolean hidesKeyValues;
   private boolean endsTransaction;
@@ -98,6 +99,15 @@ public final class StatementTrace {
    */
   public @Nullable List<Constant> getParameters() {
     return parameters;
+  }
+
+  /** Returns the role as which the statement runs, or null before it has taken a snapshot. */
+  public @Nullable String getRoleName() {
+    return roleName;
+  }
+
+  public void setRoleName(String roleName) {
+    this.roleName = roleName;
   }
 
   public void setParameters(List<Constant> values) {

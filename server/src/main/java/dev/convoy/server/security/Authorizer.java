@@ -11,6 +11,7 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.settings.Settings;
@@ -92,6 +93,16 @@ public final class Authorizer {
   /** Returns the authorizer for a statement that resolves its names in the newest state. */
   public Authorizer forLatestState() {
     return new Authorizer(latest, null, role, isSuperuserSession);
+  }
+
+  /** Returns the roles and privileges of the newest state. */
+  public AccessCatalog getLatestCatalog() {
+    return getCatalog(latest);
+  }
+
+  /** Returns the newest list of {@code object}, whatever its name is now. */
+  public AccessControlList getLatestList(Securable object) {
+    return getLists(object).getLast();
   }
 
   public Role getRole() {
@@ -232,6 +243,32 @@ public final class Authorizer {
               .formatted(describeObject(object), role.name(), privilege));
     }
     checkNotDropped(object);
+  }
+
+  /** Returns whether the role may look up names in {@code schema}. */
+  public boolean mayUseSchema(String schema) {
+    return !SchemaNames.isUserSchema(schema)
+        || schema.equals(ObjectKind.NO_SCHEMA)
+        || hasPrivilege(Securable.ofSchema(schema), Privilege.USAGE);
+  }
+
+  /** Raises 42501 unless {@link #mayUseSchema}. */
+  public void checkUsage(String schema) {
+    if (!mayUseSchema(schema)) {
+      checkPrivilege(Securable.ofSchema(schema), Privilege.USAGE);
+    }
+  }
+
+  /** Returns whether the role may select all columns of {@code table}, under no policy. */
+  public boolean seesAllRows(Securable table) {
+    return hasPrivilege(table, Privilege.SELECT)
+        && (bypassesRowSecurity()
+            || getResolvingCatalog()
+                .findRelation(table.getRelationName())
+                .map(this::getRowSecurity)
+                .filter(
+                    security -> security.isEnabled() && (security.isForced() || !isOwner(table)))
+                .isEmpty());
   }
 
   /** Returns whether the role may act as the owner of {@code object}, whatever its privileges. */

@@ -99,7 +99,7 @@ final class DataStatementRunner {
       return runRead(trace, runner::runSelect);
     }
     if (statement instanceof Statement.CopyFrom && parsed.sql().equals(RepositoryRequests.SQL)) {
-      return RepositoryRequests.runRequest(node, activity.getLoginRole(), client);
+      return RepositoryRequests.runRequest(node, contexts.readCurrentRole(), client);
     }
     if (statement instanceof Statement.CopyTo) {
       return runRead(

@@ -84,7 +84,7 @@ public final class InternalSession implements SubscriberSession, ClientChannel {
     }
     List<String> notices = new ArrayList<>();
     InternalSession internal =
-        new InternalSession(caller.node(), caller.activity().getLoginRole(), statement.name());
+        new InternalSession(caller.node(), caller.readCurrentRole(), statement.name());
     internal.runCancellably(
         caller.activity().getCanceller(),
         () ->

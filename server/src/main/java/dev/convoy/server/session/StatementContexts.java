@@ -2,11 +2,13 @@ package dev.convoy.server.session;
 
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.statement.ClientChannel;
@@ -64,17 +66,18 @@ record StatementContexts(
         snapshotId == 0
             ? transactions.acquireCatalogSnapshot()
             : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId)) {
-      SearchPath searchPath =
+      Authorizer authorizer =
           Authorizer.createForSnapshot(
-                  snapshot, activity.getLoginRole(), transactions.getSettings())
-              .resolveSearchPath(transactions.getSettings().getValue(Setting.SEARCH_PATH));
+              snapshot, activity.getLoginRole(), transactions.getSettings());
+      SearchPath searchPath =
+          authorizer.resolveSearchPath(transactions.getSettings().getValue(Setting.SEARCH_PATH));
       return action.apply(
           new Binder(
               new SystemCatalog(snapshot.getCatalog(), activity.getTemporarySchema()),
               searchPath,
               evaluation,
-              new SystemFunctions(
-                  activity, transactions.getSettings(), snapshot, () -> searchPath)));
+              new SystemFunctions(activity, transactions.getSettings(), snapshot, () -> searchPath),
+              authorizer::checkUsage));
     }
   }
 
@@ -97,6 +100,7 @@ record StatementContexts(
             transactions.getTemporaryTables(),
             transactions.getSequences());
     context.activate();
+    trace.setRoleName(authorizer.getRoleName());
     return context;
   }
 
@@ -105,6 +109,12 @@ record StatementContexts(
         transactions.getSettings().getValue(Setting.TIME_ZONE),
         transactions.getStartMicroseconds(),
         SessionActivity.toMicroseconds(statementStart));
+  }
+
+  /** Returns the role whose privileges the session has, for a statement without a snapshot. */
+  Role readCurrentRole() {
+    return AccessCatalog.readLatest(node.cluster())
+        .getCurrentRole(activity.getLoginRole(), transactions.getSettings());
   }
 
   void checkNotReadOnly() {

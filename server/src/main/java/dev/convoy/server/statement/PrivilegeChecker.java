@@ -29,9 +29,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Raises 42501 for a statement that the session's role may not run. A session has every privilege
- * on its temporary tables. If the statement may use a table that the role may not select from, its
- * trace hides that table's values.
+ * Raises 42501 for a statement that the session's role may not run. If the statement may use a
+ * table that the role may not select from, its trace hides that table's values.
  */
 record PrivilegeChecker(
     Authorizer authorizer, Catalog catalog, Statement.Bindable statement, StatementTrace trace)
@@ -39,18 +38,28 @@ record PrivilegeChecker(
 
   @Override
   public void handleRead(String schema, String name, @Nullable ViewDescriptor enclosingView) {
+    if (enclosingView == null) {
+      handleSchemaUse(schema);
+    }
+    handlePolicyRead(schema, name, enclosingView);
+  }
+
+  @Override
+  public void handleSchemaUse(String schema) {
+    authorizer.checkUsage(schema);
+  }
+
+  @Override
+  public void handlePolicyRead(String schema, String name, @Nullable ViewDescriptor enclosingView) {
     checkSchema(schema);
     if (TemporarySchema.isTemporary(schema)
         && (statement instanceof Statement.CreateView
             || statement instanceof Statement.CreateMaterializedView)) {
       throw SqlException.createUnsupported("a view of the temporary table \"" + name + "\"");
     }
-    if (!SchemaNames.isUserSchema(schema)) {
+    Securable relation = Securable.ofRelation(catalog.resolveSchema(schema), name);
+    if (!hasAccessList(relation)) {
       return;
-    }
-    Securable relation = Securable.ofRelation(schema, name);
-    if (enclosingView == null) {
-      checkUsage(schema);
     }
     if (catalog.findRelation(schema, name).orElse(null)
         instanceof RelationDescriptor.TypeOrFunction) {
@@ -82,10 +91,10 @@ record PrivilegeChecker(
   @Override
   public @Nullable IntConsumer findColumnListener(
       String schema, String name, @Nullable ViewDescriptor enclosingView) {
-    if (!SchemaNames.isUserSchema(schema) || statement instanceof Statement.CreateView) {
+    Securable relation = Securable.ofRelation(catalog.resolveSchema(schema), name);
+    if (!hasAccessList(relation) || statement instanceof Statement.CreateView) {
       return null;
     }
-    Securable relation = Securable.ofRelation(schema, name);
     List<Authorizer> roles = listReaders(enclosingView);
     if (roles.stream().noneMatch(role -> role.isLimitedToColumns(relation, Privilege.SELECT))) {
       return null;
@@ -105,8 +114,8 @@ record PrivilegeChecker(
   private void checkWrite(
       TableDescriptor table, Privilege privilege, Supplier<List<Integer>> ordinals) {
     Securable relation = Securable.of(table);
-    if (isPermanent(table) && authorizer.isLimitedToColumns(relation, privilege)) {
-      checkUsage(table.schema());
+    if (hasAccessList(relation) && authorizer.isLimitedToColumns(relation, privilege)) {
+      authorizer.checkUsage(table.schema());
       ordinals.get().forEach(ordinal -> authorizer.checkColumn(relation, privilege, ordinal));
     } else {
       checkTable(table, privilege);
@@ -177,7 +186,10 @@ record PrivilegeChecker(
       case BoundStatement.CreateObject create -> checkCreation(create.object().schema());
       case BoundStatement.CreateSequence create -> checkCreation(create.sequence().schema());
       case BoundStatement.AlterTable alter -> checkOwner(alter.oldTable());
-      case BoundStatement.CreateIndex create -> checkOwner(create.table());
+      case BoundStatement.CreateIndex create -> {
+        checkOwner(create.table());
+        hideValuesUnlessSelectable(create.table());
+      }
       case BoundStatement.DropIndex drop ->
           drop.indexes().stream()
               .flatMap(index -> catalog.findTableById(index.tableId()).stream())
@@ -201,7 +213,7 @@ record PrivilegeChecker(
   }
 
   private void checkAnalyze(TableDescriptor table) {
-    if (isPermanent(table) && authorizer.isOwner(Securable.of(table))) {
+    if (hasAccessList(Securable.of(table)) && authorizer.isOwner(Securable.of(table))) {
       checkOwner(table);
     } else {
       checkTable(table, Privilege.INSERT);
@@ -217,6 +229,7 @@ record PrivilegeChecker(
         .filter(
             object ->
                 object instanceof RelationDescriptor.Schema
+                    || TemporarySchema.isTemporary(object.schema())
                     || !authorizer.isOwner(Securable.ofSchema(object.schema())))
         .forEach(this::checkOwner);
   }
@@ -303,22 +316,22 @@ record PrivilegeChecker(
   }
 
   private void checkOwner(Securable object) {
-    if (SchemaNames.isUserSchema(object.schema())) {
-      checkUsage(object.schema());
+    if (hasAccessList(object)) {
+      authorizer.checkUsage(object.schema());
       authorizer.checkOwner(object);
     }
   }
 
   private void checkTable(TableDescriptor table, Privilege privilege) {
     checkSchema(table.schema());
-    if (isPermanent(table)) {
-      checkUsage(table.schema());
+    if (hasAccessList(Securable.of(table))) {
+      authorizer.checkUsage(table.schema());
       authorizer.checkPrivilege(Securable.of(table), privilege);
     }
   }
 
   private void hideValuesUnlessSelectable(TableDescriptor target) {
-    if (isPermanent(target) && !isSelectable(Securable.of(target))) {
+    if (hasAccessList(Securable.of(target)) && !authorizer.seesAllRows(Securable.of(target))) {
       trace.hideKeyValues();
     }
   }
@@ -327,9 +340,8 @@ record PrivilegeChecker(
     return authorizer.hasPrivilege(relation, Privilege.SELECT);
   }
 
-  private void checkUsage(String schema) {
-    if (!schema.equals(ObjectKind.NO_SCHEMA)) {
-      authorizer.checkPrivilege(Securable.ofSchema(schema), Privilege.USAGE);
-    }
+  /** System relations and the sequences of temporary tables have none. */
+  private boolean hasAccessList(Securable object) {
+    return SchemaNames.isUserSchema(object.schema());
   }
 }

@@ -5,7 +5,6 @@ import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.backup.RepositoryRequest;
 import dev.convoy.repository.BackupCatalog;
 import dev.convoy.server.activity.SessionActivity;
-import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemContext;
@@ -29,8 +28,8 @@ public final class RepositoryRequests {
   private RepositoryRequests() {}
 
   public static StatementResult runRequest(
-      NodeServices node, Role loginRole, ClientChannel client) {
-    if (!AccessCatalog.readLatest(node.cluster()).getSessionRole(loginRole).isSuperuser()) {
+      NodeServices node, Role currentRole, ClientChannel client) {
+    if (!currentRole.isSuperuser()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: only a superuser may use a backup repository");

@@ -22,9 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that change roles. A role may change its own password and settings. */
 record RoleWriter(StatementContext context, AccessStore store, RoleNames names) {
+  /** The value of the setting {@code role} that selects the login role. */
+  private static final String NO_ROLE_NAME = "none";
+
   void createRole(Statement.CreateRole create) {
     checkSuperuser();
     String name = create.name();
+    if (name.equals(NO_ROLE_NAME)) {
+      throw new SqlException(SqlState.RESERVED_NAME, "role name \"" + name + "\" is reserved");
+    }
     if (name.startsWith("pg_") || store.readCatalog().isGrantee(name)) {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists or is reserved");

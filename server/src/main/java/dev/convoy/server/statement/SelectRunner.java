@@ -55,7 +55,7 @@ public final class SelectRunner {
             .node()
             .preparedPlans()
             .findPlan(parsed, parameters, context, runner.getBasis())
-            .filter(plan -> !needsColumnChecks(plan, context));
+            .filter(plan -> !needsColumnChecks(plan, context) && mayUseSchemas(plan, context));
     if (prepared.isPresent()) {
       checkReads(prepared.get(), context);
       if (prepared.get().entry().found().estimates().size() <= MAX_RETAINED_NODE_COUNT) {
@@ -98,6 +98,14 @@ public final class SelectRunner {
             read ->
                 checker.findColumnListener(read.schema(), read.name(), read.enclosingView())
                     != null);
+  }
+
+  /** A plan does not record which of its names are in a policy, where they need no USAGE. */
+  private static boolean mayUseSchemas(RemotePlan plan, StatementContext context) {
+    return plan.reads().stream()
+        .allMatch(
+            read ->
+                read.enclosingView() != null || context.authorizer().mayUseSchema(read.schema()));
   }
 
   /** Does what binding the statement in this session would. */

@@ -170,6 +170,22 @@ public record StatementContext(
           public void handleRead(
               String schema, String name, @Nullable ViewDescriptor enclosingView) {
             checker.handleRead(schema, name, enclosingView);
+            addRead(schema, name, enclosingView);
+          }
+
+          @Override
+          public void handlePolicyRead(
+              String schema, String name, @Nullable ViewDescriptor enclosingView) {
+            checker.handlePolicyRead(schema, name, enclosingView);
+            addRead(schema, name, enclosingView);
+          }
+
+          @Override
+          public void handleSchemaUse(String schema) {
+            checker.handleSchemaUse(schema);
+          }
+
+          private void addRead(String schema, String name, @Nullable ViewDescriptor enclosingView) {
             damageChecker.handleRead(schema, name, enclosingView);
             readNames.add(new CatalogContents.Name(schema, name));
           }
@@ -203,7 +219,8 @@ public record StatementContext(
   }
 
   public Binder createBinder() {
-    return new Binder(getCatalog(), getSearchPath(), evaluation, getSystemFunctions());
+    return new Binder(
+        getCatalog(), getSearchPath(), evaluation, getSystemFunctions(), authorizer::checkUsage);
   }
 
   /** As {@link #callInSlices}, and counts the time as planning. */

@@ -56,8 +56,7 @@ final class AccessTables {
     return List.of(
         createSchemaTable(),
         createDatabaseTable(),
-        new VirtualTable<>(
-                "pg_catalog", "pg_roles", context -> listRoles(context.getAccessCatalog()))
+        new VirtualTable<>("pg_catalog", "pg_roles", AccessTables::listCurrentRoles)
             .addColumn("oid", SqlType.OID, RoleRow::oid)
             .addColumn("rolname", SqlType.NAME, row -> row.role().name())
             .addColumn("rolsuper", BOOLEAN, row -> row.role().isSuperuser())
@@ -121,7 +120,7 @@ final class AccessTables {
     AccessControlList list = catalog.getList(object);
     return list.grants().isEmpty() && list.getRevokedPrivileges().isEmpty()
         ? null
-        : listExplicitGrants(catalog, object)
+        : listExplicitGrants(catalog, object, list)
             .filter(grant -> !grant.privileges().isEmpty())
             .map(AccessTables::formatItem)
             .toList();
@@ -144,7 +143,7 @@ final class AccessTables {
     if (object == null || relation instanceof CatalogRelation.Index) {
       return Stream.empty();
     }
-    AccessControlList list = context.getAccessCatalog().getList(object);
+    AccessControlList list = context.getCurrentList(object);
     return list.columnGrants().stream()
         .collect(
             Collectors.groupingBy(
@@ -305,6 +304,20 @@ final class AccessTables {
         .collect(Collectors.toMap(row -> row.role().name(), RoleRow::oid, (first, _) -> first));
   }
 
+  /** Returns the roles of the snapshot, each with its newest attributes. */
+  private static List<RoleRow> listCurrentRoles(SystemContext context) {
+    AccessCatalog latest = context.getCurrentAccessCatalog();
+    return listRoles(context.getAccessCatalog()).stream()
+        .map(
+            row ->
+                new RoleRow(
+                    row.oid(),
+                    latest
+                        .findRole(row.role().name())
+                        .orElseGet(() -> Role.create(row.role().name(), row.role().id()))))
+        .toList();
+  }
+
   private static List<RoleRow> listRoles(AccessCatalog catalog) {
     OidAllocator oids = new OidAllocator();
     return Stream.concat(
@@ -322,7 +335,7 @@ final class AccessTables {
   }
 
   private static List<Membership> listMemberships(SystemContext context) {
-    AccessCatalog catalog = context.getAccessCatalog();
+    AccessCatalog catalog = context.getCurrentAccessCatalog();
     return catalog.listRoles().stream()
         .flatMap(
             member ->
@@ -335,8 +348,9 @@ final class AccessTables {
     AccessCatalog catalog = context.getAccessCatalog();
     List<Grant> grants = new ArrayList<>();
     for (Securable object : catalog.listObjects(context.snapshot().getCatalog())) {
-      listExplicitGrants(catalog, object).forEach(grants::add);
-      String ownerName = catalog.getList(object).ownerName();
+      AccessControlList list = context.getCurrentList(object);
+      listExplicitGrants(catalog, object, list).forEach(grants::add);
+      String ownerName = list.ownerName();
       Arrays.stream(PredefinedRole.values())
           .map(
               role ->
@@ -349,8 +363,8 @@ final class AccessTables {
   }
 
   /** Returns the privileges of the owner and of the grantees. */
-  private static Stream<Grant> listExplicitGrants(AccessCatalog catalog, Securable object) {
-    AccessControlList list = catalog.getList(object);
+  private static Stream<Grant> listExplicitGrants(
+      AccessCatalog catalog, Securable object, AccessControlList list) {
     Map<String, Set<Privilege>> privileges =
         new LinkedHashMap<>(
             Map.of(

@@ -139,7 +139,9 @@ public final class SystemCatalog implements Catalog {
 
   @Override
   public Optional<IndexDescriptor> findIndex(String schema, String name) {
-    return userCatalog.findIndex(resolveSchema(schema), name);
+    return userCatalog
+        .findIndex(resolveSchema(schema), name)
+        .filter(_ -> isVisible(resolveSchema(schema)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.binder.SearchPath;
@@ -56,6 +57,22 @@ public record SystemContext(
 
   AccessCatalog getAccessCatalog() {
     return AccessCatalog.of(snapshot);
+  }
+
+  /** Returns the roles that apply to the statement, or those of a retained snapshot. */
+  AccessCatalog getCurrentAccessCatalog() {
+    return readsRetainedSnapshot() ? getAccessCatalog() : authorizer.getLatestCatalog();
+  }
+
+  /** As {@link #getCurrentAccessCatalog}, for the privileges on an object of the snapshot. */
+  AccessControlList getCurrentList(Securable object) {
+    return readsRetainedSnapshot()
+        ? getAccessCatalog().getList(object)
+        : authorizer.getLatestList(object);
+  }
+
+  private boolean readsRetainedSnapshot() {
+    return settings.getCount(Setting.SNAPSHOT_ID) != 0;
   }
 
   /** Returns the user whose statements the session may see, or null if it may see all. */

@@ -7,6 +7,7 @@ import dev.convoy.server.activity.StatementRecord;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +35,9 @@ final class RecentQueries {
   private List<Query> queries = List.of();
   private boolean isSaved = true;
 
+  /** {@code roleName} is null in the file of an earlier release. */
   @Tag("Query")
-  record Query(String sql, List<Constant> parameters) {}
+  record Query(String sql, List<Constant> parameters, @Appended @Nullable String roleName) {}
 
   @Tag("Content")
   record Content(List<Query> queries) {}
@@ -65,7 +68,7 @@ final class RecentQueries {
       StatementRecord statement = trace.toRecord(false);
       List<Constant> parameters = trace.getParameters();
       if (parameters != null && isInteractive(statement)) {
-        merged.add(new Query(statement.sql(), parameters));
+        merged.add(new Query(statement.sql(), parameters, trace.getRoleName()));
       }
     }
     merged.addAll(queries);

@@ -13,6 +13,7 @@ import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.TextFormat;
@@ -54,13 +55,18 @@ final class ScratchClient implements ClientChannel, AutoCloseable {
   }
 
   /**
-   * Runs {@code query} on {@code node} if it is a SELECT, and returns whether it succeeded. Its
-   * tables may have been dropped since it was saved.
+   * Runs {@code query} on {@code node} as its role if it is a SELECT, and returns whether it
+   * succeeded. Its tables may have been dropped since it was saved.
    */
   static boolean replayQuery(NodeServices node, RecentQueries.Query query) {
+    // SET ROLE would ignore this name, which an earlier release allowed.
+    if (query.roleName() == null || query.roleName().equals("none")) {
+      return false;
+    }
     try (ScratchClient client = new ScratchClient(node)) {
       client.runStatement(
           "SET default_transaction_read_only = on; SET statement_timeout = '5s'; SET convoy.enable_cache = off");
+      client.runStatement("SET ROLE " + SchemaFormatter.quoteName(query.roleName()));
       List<ParsedStatement> statements = client.session.parseStatements(query.sql());
       if (statements.size() != 1
           || !(statements.getFirst().statement() instanceof Statement.Select)) {

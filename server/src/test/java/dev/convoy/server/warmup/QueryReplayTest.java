@@ -82,8 +82,22 @@ class QueryReplayTest {
     new RecentQueries(file).saveQueries(node.queryLog().getLocalLog());
 
     assertThat(new RecentQueries(file).takeQueries())
-        .containsExactly(new RecentQueries.Query(sql, List.of()));
+        .containsExactly(new RecentQueries.Query(sql, List.of(), "convoy"));
     assertThat(new RecentQueries(file).takeQueries()).isEmpty();
+  }
+
+  @Test
+  void replaysAQueryWithThePrivilegesOfItsRole() {
+    try (ScratchClient client = new ScratchClient(node)) {
+      client.runStatement("CREATE ROLE visitor");
+    }
+    assertThat(replayAs("visitor", "SELECT 1")).isTrue();
+    assertThat(replayAs("visitor", "TABLE items")).isFalse();
+    assertThat(replayAs(null, "SELECT 1")).isFalse();
+  }
+
+  private static boolean replayAs(String roleName, String sql) {
+    return ScratchClient.replayQuery(node, new RecentQueries.Query(sql, List.of(), roleName));
   }
 
   @Test
@@ -94,6 +108,7 @@ class QueryReplayTest {
   }
 
   private static boolean replayQuery(String sql, Constant... parameters) {
-    return ScratchClient.replayQuery(node, new RecentQueries.Query(sql, List.of(parameters)));
+    return ScratchClient.replayQuery(
+        node, new RecentQueries.Query(sql, List.of(parameters), "convoy"));
   }
 }
