@@ -1,5 +1,6 @@
 package dev.convoy.cli;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cli.transfer.ImportCommand;
@@ -43,6 +44,8 @@ public final class ConvoyCommand {
   private ConvoyCommand() {}
 
   public static void main(String[] arguments) {
+    // The default locale selects the digits of %d, which also formats SQL and file names.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     System.exit(executeCommand(arguments));
   }
 

@@ -22,6 +22,8 @@ record ColumnConverter(
     List<String> textColumnNames,
     DumpedViews views,
     DumpedSequences sequences,
+ DumpedObjects objects,
+ DumpedCollation defaultCollation,
     DumpReport report) {
   private static final Pattern CAST_LITERAL =
       compilePattern(
@@ -30,7 +32,10 @@ record ColumnConverter(
   TableColumn convertColumn(String table, DumpedTable.Column column) throws SQLException {
     String label = table + "." + column.name();
     Optional<String> storedType = findStoredType(label, column.type());
-    String collation = column.collation();
+    String collation =
+        column.collation() == null && defaultCollation.isUnicode() && hasDefaultCollation(column.type())
+            ? DumpedCollation.UNICODE_NAME
+            : column.collation();
     boolean isUnicode = TypeMapping.isUnicodeCollation(collation);
     if (storedType.isEmpty()) {
       convertToText(table, column, "the type " + column.type());
@@ -45,15 +50,25 @@ record ColumnConverter(
       if (storedType.isEmpty() && literal.matches()) {
         constraints += " DEFAULT " + literal.group(1);
       } else if (storedType.isPresent()
-          && isValid("(" + sequences.replaceCalls(defaultSql) + ")::" + storedType.get())) {
+          && objects.findOmittedCall(defaultSql).isEmpty()
+          // The value can depend on the settings of the inserting session, so it is only bound.
+          && isValid(
+              "(%s)::%s WHERE false".formatted(sequences.replaceCalls(defaultSql), storedType.get()))) {
         constraints += " DEFAULT " + defaultSql;
-      } else if (column.isNullable()) {
+      } else if (column.isNullable() || storedType.filter(type -> type.contains(".")).isPresent()) {
+        // A type with a schema may be a domain, whose default would apply.
         report.addWriteDifference(label + ": DEFAULT " + defaultSql);
       } else {
         DumpReport.printOmission(label + ": DEFAULT " + defaultSql);
       }
     }
     return new TableColumn(column.name(), storedType.orElse("text"), constraints);
+  }
+
+  private boolean hasDefaultCollation(String type) throws SQLException {
+    return !type.startsWith("name")
+        && !objects.isCollatedDomain(type)
+        && isValid("NULL::%s COLLATE %s WHERE false".formatted(type, DumpedCollation.UNICODE_NAME));
   }
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */

@@ -81,7 +81,7 @@ public final class DumpImporter {
       compilePattern(
           "(?:REFRESH|ALTER DOMAIN(?=.* ADD CONSTRAINT )|COMMENT ON (?:TYPE|DOMAIN|FUNCTION|TABLE|COLUMN|VIEW|MATERIALIZED|SCHEMA|CONSTRAINT)) .*");
 
-  private static final Pattern ALTER_OWNER = compilePattern("ALTER .* OWNER TO .*");
+  
 
   private static final Pattern SET_DEFAULT =
       compilePattern(
@@ -117,9 +117,10 @@ public final class DumpImporter {
   private final Map<String, String> primaryKeyNames = new HashMap<>();
   private final Map<String, String> parentByPartition = new LinkedHashMap<>();
   private final List<DumpedRows.Section> sections = new ArrayList<>();
-  private final DumpedViews views = new DumpedViews(namespaces);
+  private final DumpedCollation collation = new DumpedCollation();
+  private final DumpedOwners owners = new DumpedOwners();
   private final DumpedSequences sequences = new DumpedSequences();
-  private final DumpedPolicies policies = new DumpedPolicies();
+  private final DumpedPolicies policies = new DumpedPolicies(owners);
   private final DumpedTypes types = new DumpedTypes();
   private final DumpedDomains domains = new DumpedDomains();
   private final Set<String> foreignTables = new HashSet<>();
@@ -130,12 +131,13 @@ public final class DumpImporter {
   private final DumpOptions options;
   private final DumpedObjects objects;
   private final ColumnConverter converter;
-  private boolean hasOwners;
+  private final DumpedViews views;
 
   public DumpImporter(Path path, Client client, DumpOptions options, List<String> textColumnNames) {
     this.options = options;
     objects = new DumpedObjects(client);
-    converter = new ColumnConverter(client, textColumnNames, views, sequences, report);
+    views = new DumpedViews(namespaces, objects, policies);
+ converter = new ColumnConverter(client, textColumnNames, views, sequences, objects, collation, report);
     this.path = path;
     this.client = client;
   }
@@ -159,20 +161,25 @@ public final class DumpImporter {
       throw new IllegalArgumentException(
           path + " has no table and no data in the form that pg_dump writes");
     }
-    if (hasOwners) {
+    if (owners.hasOwners()) {
       printOmission("the owners of all objects");
     }
+    parentByPartition.values().forEach(views::addPartitionedTable);
     try {
-      objects.createObjects(domains, report);
+      objects.createObjects(domains, views, report);
       for (DumpedTable table : definitions.values()) {
         convertTable(table);
+      }
+      if (!options.acceptsByteOrderText) {
+        collation.refuseUnsupportedLocales(report);
       }
       checkForeignPartitions();
       policies.checkTables(tables.keySet(), report);
       report.checkRefusals();
       keys.checkTableNames(tables.keySet());
     } catch (IllegalArgumentException refusal) {
-      objects.dropObjects();
+      objects.printOmissions();
+ objects.dropObjects();
       throw refusal;
     }
     Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
@@ -180,11 +187,11 @@ public final class DumpImporter {
       client.createMissingSchema(schema);
     }
     createTables(keys);
-    runOptionalStatements(sequences.getAlterations());
+    sequences.runAlterations(client, report);
     policies.enableRowSecurity(client);
-    parentByPartition.values().forEach(views::addPartitionedTable);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
-    objects.reportChangedFunctions(views, tables.keySet());
+    objects.printOmissions();
+ objects.reportChangedFunctions(views, tables.keySet());
     loader.runLoads(
         sections.stream()
             .filter(section -> hasColumns(section.dumpedTable()))
@@ -209,19 +216,25 @@ public final class DumpImporter {
     for (Map.Entry<String, String> constraint : constraintsByTable.entries()) {
       addConstraint(constraint.getKey(), constraint.getValue());
     }
-    policies.createPolicies(client, tables.keySet(), views, report);
-    runOptionalStatements(finalStatements);
-    if (tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
+    policies.createPolicies(client, tables.keySet(), views, objects, report);
+ runOptionalStatements(finalStatements);
+    if (!options.acceptsByteOrderText && !collation.isKept() && tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
       System.out.println(
-          "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was.");
+          "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was. To have that checked, use pg_dump --create.");
     }
     return !report.printWriteDifferences();
   }
 
   private void runOptionalStatements(List<String> statements) throws SQLException {
     for (String sql : statements) {
-      client.tryExecute(sql).ifPresent(failure -> printOmission(sql + " (" + failure + ")"));
+      tryDefinition(sql).ifPresent(failure -> printOmission(sql + " (" + failure + ")"));
     }
+  }
+
+  /** Returns why {@code sql} is left out. */
+  private Optional<String> tryDefinition(String sql) throws SQLException {
+    Optional<String> reason = sql.startsWith("COMMENT ") ? Optional.empty() : objects.findOmittedCall(sql);
+    return reason.isPresent() ? reason : client.tryExecute(sql);
   }
 
   private void addConstraint(String table, String constraintSql) throws SQLException {
@@ -232,8 +245,7 @@ public final class DumpImporter {
     if (parentByPartition.containsKey(table) || views.namesChangedColumn(table, constraintSql)) {
       reporter.accept(constraintSql);
     } else {
-      client
-          .tryExecute(domains.expandCasts(constraintSql))
+      tryDefinition(domains.expandCasts(constraintSql))
           .ifPresent(failure -> reporter.accept(constraintSql + " (" + failure + ")"));
     }
   }
@@ -377,9 +389,7 @@ public final class DumpImporter {
     } else if (matcher.usePattern(FINAL_STATEMENT).matches()) {
       session.checkLiterals(sql);
       finalStatements.add(sql);
-    } else if (matcher.usePattern(ALTER_OWNER).matches()) {
-      hasOwners = true;
-    } else if (!sequences.collectStatement(sql)
+    } else if (!owners.collectStatement(sql, session) && !sequences.collectStatement(sql)
         && !session.applyStatement(sql)
         && !objects.collectStatement(sql, session)) {
       omitStatement(sql);
@@ -397,6 +407,7 @@ public final class DumpImporter {
   }
 
   private void omitStatement(String sql) {
+ collation.collectStatement(sql);
     Matcher matcher = CREATE_FOREIGN_TABLE.matcher(sql);
     if (matcher.matches()) {
       foreignTables.add(getLabel(matcher.group(1), unquoteName(matcher.group(2))));

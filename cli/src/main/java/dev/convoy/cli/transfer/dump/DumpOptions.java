@@ -13,4 +13,9 @@ public final class DumpOptions {
       names = "--omit-row-security",
       description = "Create the tables of a dump without their row policies.")
   boolean omitsRowSecurity;
+
+  @Option(
+      names = "--byte-order-text",
+      description = "Compare the text of a dump by its bytes, whatever the collation of its database.")
+  boolean acceptsByteOrderText;
 }

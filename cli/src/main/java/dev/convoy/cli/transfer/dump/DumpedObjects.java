@@ -1,5 +1,8 @@
 package dev.convoy.cli.transfer.dump;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.regex.MatchResult;
 import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
@@ -24,9 +27,17 @@ final class DumpedObjects {
       DumpSyntax.compilePattern(
           "CREATE (?<kind>TYPE|DOMAIN|FUNCTION) (?:(?<schema>%1$s)\\.)?(?<name>%1$s)(?<rest>(?:\\(| AS ).*)"
               .formatted(DumpSyntax.NAME));
+  private static final Pattern CREATE_AGGREGATE =
+      DumpSyntax.compilePattern("CREATE AGGREGATE " + DumpSyntax.QUALIFIED_NAME + "\\(.*");
+  private static final Pattern CALL =
+      DumpSyntax.compilePattern("(?<![\\p{L}\\p{N}_$])" + DumpSyntax.QUALIFIED_NAME + "\\s*+\\(");
   private static final String PROBE_NAME = "convoy_import_probe";
 
   private record Definition(String kind, String schema, String name, String restSql) {
+    boolean isFunction() {
+      return kind.equals("FUNCTION");
+    }
+
     String formatCreation(String command, String createdName) {
       return command
           + " "
@@ -42,12 +53,26 @@ final class DumpedObjects {
   private final List<Definition> created = new ArrayList<>();
   private final List<String> undoStatements = new ArrayList<>();
 
+  /** Why each definition is left out. */
+  private final Map<Definition, String> failures = new LinkedHashMap<>();
+
   DumpedObjects(Client client) {
     this.client = client;
   }
 
   /** Returns false unless {@code sql} creates a type or function. */
   boolean collectStatement(String sql, DumpSession session) {
+    Matcher aggregate = CREATE_AGGREGATE.matcher(sql);
+    if (aggregate.matches()) {
+      failures.put(
+          new Definition(
+              "AGGREGATE",
+              session.getNamespace(aggregate.group(1)).schema(),
+              SqlText.unquoteName(aggregate.group(2)),
+              sql),
+          "aggregates are not supported");
+      return true;
+    }
     Matcher match = CREATION.matcher(sql);
     if (!match.matches()) {
       return false;
@@ -64,47 +89,146 @@ final class DumpedObjects {
   }
 
   /** Passes each domain that the cluster refuses to {@code replacedDomains}. */
-  void createObjects(DumpedDomains replacedDomains, DumpReport report) throws SQLException {
-    client.execute("SET check_function_bodies = off");
-    for (Map.Entry<String, Definition> entry : definitionsBySql.entrySet()) {
-      Definition definition = entry.getValue();
-      String schema = SchemaFormatter.quoteName(definition.schema());
-      if (client.tryExecute("CREATE SCHEMA " + schema).isEmpty()) {
-        undoStatements.add("DROP SCHEMA " + schema);
-      }
-      Set<String> previousDrops = listDropStatements(definition);
-      Optional<String> failure =
-          client.tryExecute(definition.formatCreation("CREATE", definition.name()));
-      if (failure.isEmpty()) {
-        created.add(definition);
-        undoStatements.addAll(Sets.difference(listDropStatements(definition), previousDrops));
-        continue;
-      }
-      Optional<Boolean> isEqual =
-          previousDrops.isEmpty() ? Optional.empty() : compareWithExisting(definition);
-      if (!previousDrops.isEmpty() && !isEqual.orElse(definition.kind().equals("FUNCTION"))) {
-        report.addRefusal(
-            "the cluster has another %s %s.%s"
-                .formatted(
-                    definition.kind().toLowerCase(Locale.ROOT),
-                    definition.schema(),
-                    definition.name()));
-      } else if (isEqual.isEmpty() && !replacedDomains.collectStatement(entry.getKey())) {
-        DumpReport.printOmission(
-            "CREATE %s %s.%s (%s)"
-                .formatted(
-                    definition.kind(), definition.schema(), definition.name(), failure.get()));
+  void createObjects(DumpedDomains replacedDomains, DumpedViews views, DumpReport report)
+      throws SQLException {
+    for (Definition definition : definitionsBySql.values()) {
+      if (definition.isFunction() && views.readsParentOnly(definition.restSql())) {
+        failures.put(definition, DumpedViews.PARENT_ONLY_REASON);
       }
     }
+    client.execute("SET check_function_bodies = off");
+    List<Definition> conflicts = new ArrayList<>();
+    // A quoted body can precede the function that it calls, so a failure can require another pass.
+    do {
+      dropObjects();
+      conflicts.clear();
+      for (Definition definition : definitionsBySql.values()) {
+        if (!failures.containsKey(definition)
+            && !tryOmitCaller(definition)
+            && !tryCreateObject(definition)) {
+          conflicts.add(definition);
+        }
+      }
+    } while (created.stream().anyMatch(this::tryOmitCaller));
     client.execute("RESET check_function_bodies");
+    for (Definition definition : conflicts) {
+      report.addRefusal(
+          "the cluster has another %s %s.%s"
+              .formatted(
+                  definition.kind().toLowerCase(Locale.ROOT), definition.schema(), definition.name()));
+    }
+    definitionsBySql.forEach(
+        (sql, definition) -> {
+          if (failures.containsKey(definition) && replacedDomains.collectStatement(sql)) {
+            failures.remove(definition);
+          }
+        });
+  }
+
+  /** Returns whether {@code definition} is left out because of a function that it calls. */
+  private boolean tryOmitCaller(Definition definition) {
+    Optional<String> reason = findOmittedCall(definition.restSql(), definition);
+    reason.ifPresent(text -> failures.put(definition, text));
+    return reason.isPresent();
+  }
+
+  /** Creates the object, or records why it is left out. Returns false if another has its name. */
+  private boolean tryCreateObject(Definition definition) throws SQLException {
+    String schema = SchemaFormatter.quoteName(definition.schema());
+    if (client.tryExecute("CREATE SCHEMA " + schema).isEmpty()) {
+      undoStatements.add("DROP SCHEMA " + schema);
+    }
+    Set<String> previousDrops = listDropStatements(definition);
+    Optional<String> failure =
+        client.tryExecute(definition.formatCreation("CREATE", definition.name()));
+    if (failure.isEmpty()) {
+      created.add(definition);
+      undoStatements.addAll(Sets.difference(listDropStatements(definition), previousDrops));
+      return true;
+    }
+    Optional<Boolean> isEqual =
+        previousDrops.isEmpty() ? Optional.empty() : compareWithExisting(definition);
+    if (isEqual.isEmpty() && (previousDrops.isEmpty() || definition.isFunction())) {
+      failures.put(definition, failure.get());
+      return true;
+    }
+    return isEqual.orElse(false);
+  }
+
+  /**
+   * Repeats the functions that are left out, since they may need a table or view. Returns whether
+   * it has created one.
+   */
+  boolean retryFunctions(DumpedViews views) throws SQLException {
+    int failureCount = failures.size();
+    for (Definition function : List.copyOf(failures.keySet())) {
+      if (function.isFunction()
+          && !tryOmitCaller(function)
+          && !views.readsParentOnly(function.restSql())
+          && !views.namesChangedTable(function.restSql())
+          && client.tryExecute(function.formatCreation("CREATE", function.name())).isEmpty()) {
+        failures.remove(function);
+        created.add(function);
+      }
+    }
+    return failures.size() < failureCount;
+  }
+
+  /**
+   * Returns the reason to leave out {@code sql} if it may call a function that is left out. The call
+   * could otherwise bind to another overload.
+   */
+  Optional<String> findOmittedCall(String sql) {
+    return findOmittedCall(sql, null);
+  }
+
+  /** Only the body of a function can omit the schema of a user's function. */
+  private Optional<String> findOmittedCall(String sql, @Nullable Definition caller) {
+    List<MatchResult> calls = failures.isEmpty() ? List.of() : CALL.matcher(sql).results().toList();
+    return failures.keySet().stream()
+        .filter(omitted -> !omitted.equals(caller))
+        .filter(
+            omitted ->
+                calls.stream()
+                    .anyMatch(
+                        call ->
+                            SqlText.unquoteName(call.group(2)).equals(omitted.name())
+                                && (call.group(1) == null
+                                    ? caller != null && caller.isFunction()
+                                    : SqlText.unquoteName(call.group(1)).equals(omitted.schema()))))
+        .findFirst()
+        .map(omitted -> "it may call %s.%s, which is left out".formatted(omitted.schema(), omitted.name()));
+  }
+
+  /** Returns the definitions of the functions that are called {@code name}, in any schema. */
+  Stream<String> streamFunctionTexts(String name) {
+    return definitionsBySql.values().stream()
+        .filter(definition -> definition.isFunction() && definition.name().equals(name))
+        .map(Definition::restSql);
+  }
+
+  /** Returns whether {@code type} is a domain with a COLLATE clause, or an array of one. */
+  boolean isCollatedDomain(String type) {
+    String prefix = "CREATE DOMAIN " + type.replace("[]", "") + " AS ";
+    return definitionsBySql.keySet().stream()
+        .anyMatch(
+            sql -> sql.startsWith(prefix) && sql.lines().limit(1).anyMatch(line -> line.contains(" COLLATE ")));
+  }
+
+  void printOmissions() {
+    failures.forEach(
+        (definition, reason) ->
+            DumpReport.printOmission(
+                "CREATE %s %s.%s (%s)"
+                    .formatted(definition.kind(), definition.schema(), definition.name(), reason)));
   }
 
   /** Returns a DROP for each object of the cluster that has the name of {@code definition}. */
   private Set<String> listDropStatements(Definition definition) throws SQLException {
     String query =
         definition.kind().equals("FUNCTION")
-            ? "SELECT 'DROP FUNCTION ' || oid::regprocedure FROM pg_catalog.pg_proc WHERE proname = %s AND pronamespace = to_regnamespace(%s)"
-            : "SELECT 'DROP TYPE ' || oid::regtype FROM pg_catalog.pg_type WHERE typname = %s AND typnamespace = to_regnamespace(%s)";
+            ? "SELECT 'DROP FUNCTION ' || oid::regprocedure FROM pg_catalog.pg_proc WHERE proname = %s AND pronamespace = pg_catalog.to_regnamespace(%s)"
+            : "SELECT 'DROP TYPE ' || oid::regtype FROM pg_catalog.pg_type WHERE typname = %s AND typnamespace = pg_catalog.to_regnamespace(%s)";
     return client
         .queryRows(
             query.formatted(
@@ -150,6 +274,8 @@ final class DumpedObjects {
     for (String sql : undoStatements.reversed()) {
       client.execute(sql);
     }
+    undoStatements.clear();
+    created.clear();
   }
 
   /** Call it once the tables and views exist. */

@@ -1,5 +1,6 @@
 package dev.convoy.cli.transfer.dump;
 
+import java.util.function.Predicate;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
@@ -18,6 +19,24 @@ final class DumpedPolicies {
   private final Set<String> enabledTables = new LinkedHashSet<>();
   private final Set<String> forcedTables = new LinkedHashSet<>();
   private final ListMultimap<String, Policy> policiesByTable = LinkedListMultimap.create();
+
+  private final DumpedOwners owners;
+
+  DumpedPolicies(DumpedOwners owners) {
+    this.owners = owners;
+  }
+
+  /**
+   * Returns the reason to leave out {@code view} if it reads a table whose policies may have applied
+   * to its owner. They would not apply to the importing role.
+   */
+  Optional<String> findBypassedTable(String view, Predicate<String> isRead) {
+    return enabledTables.stream()
+        .filter(table -> owners.hasOwners() && (forcedTables.contains(table) || !owners.hasSameOwner(view, table)))
+        .filter(isRead)
+        .findFirst()
+        .map(table -> "without its owner it would bypass the row security of " + table + "; create it as that role");
+  }
 
   void addFlag(String table, boolean isForce) {
     (isForce ? forcedTables : enabledTables).add(table);
@@ -48,7 +67,7 @@ final class DumpedPolicies {
    * A table gets all of its policies or none, because a missing restrictive one would show rows.
    */
   void createPolicies(
-      Client client, Set<String> createdTables, DumpedViews views, DumpReport report)
+      Client client, Set<String> createdTables, DumpedViews views, DumpedObjects objects, DumpReport report)
       throws SQLException {
     for (String table : Sets.intersection(policiesByTable.keySet(), createdTables)) {
       List<Policy> policies = policiesByTable.get(table);
@@ -74,7 +93,10 @@ final class DumpedPolicies {
                                       (other.equals(table) || policy.clausesSql().contains("FROM"))
                                           && views.namesChangedColumn(other, policy.clausesSql())))
               ? Optional.of("a policy uses a converted column")
-              : client.tryExecute(sql).map(Object::toString);
+              : objects.findOmittedCall(sql);
+      if (failure.isEmpty()) {
+        failure = client.tryExecute(sql);
+      }
       failure.ifPresent(
           reason ->
               report.addWriteDifference(

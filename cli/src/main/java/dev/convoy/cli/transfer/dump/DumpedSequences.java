@@ -1,5 +1,13 @@
 package dev.convoy.cli.transfer.dump;
 
+import dev.convoy.cluster.schema.SequencePosition;
+import dev.convoy.cli.transfer.client.SequenceAdvancer;
+import dev.convoy.cli.transfer.client.Client;
+import java.sql.SQLException;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.HashSet;
+import java.util.Set;
 import dev.convoy.parser.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +32,13 @@ final class DumpedSequences {
   private static final Pattern CALL =
       DumpSyntax.compilePattern("\"?nextval\"?\\('((?:[^']|'')++)'::\"?regclass\"?\\)");
 
+  private static final Pattern IDENTITY_NAME =
+      DumpSyntax.compilePattern("\\sSEQUENCE NAME (" + DumpSyntax.QUALIFIED_NAME + ")");
+  private static final Pattern POSITION =
+      DumpSyntax.compilePattern(
+          "SELECT pg_catalog\\.setval\\('((?:[^']|'')++)', (-?\\d+), (true|false)\\)");
+
+  private final Set<QualifiedName> identityNames = new HashSet<>();
   private final Map<QualifiedName, String> creationsByName = new LinkedHashMap<>();
   private final List<String> alterations = new ArrayList<>();
 
@@ -34,7 +49,11 @@ final class DumpedSequences {
       creationsByName.put(QualifiedName.parse(creation.group(1)), sql);
       return true;
     }
-    return ALTERATION.matcher(sql).matches() && alterations.add(sql);
+    if (!ALTERATION.matcher(sql).matches()) {
+      return false;
+    }
+    IDENTITY_NAME.matcher(sql).results().forEach(name -> identityNames.add(QualifiedName.parse(name.group(1))));
+    return alterations.add(sql);
   }
 
   /** Returns a default that can be tested before the sequences exist. */
@@ -51,8 +70,41 @@ final class DumpedSequences {
     return creationsByName.values();
   }
 
-  /** They need the tables. */
-  List<String> getAlterations() {
-    return alterations;
+  /** Call it once the tables exist. */
+  void runAlterations(Client client, DumpReport report) throws SQLException {
+    for (String sql : alterations) {
+      Consumer<String> reporter =
+          sql.startsWith("ALTER SEQUENCE ") ? DumpReport::printOmission : report::addWriteDifference;
+      tryAlteration(client, sql).ifPresent(failure -> reporter.accept(sql + " (" + failure + ")"));
+    }
+  }
+
+  /** Returns the error. A sequence that the dump does not create may be in use, and only advances. */
+  private Optional<String> tryAlteration(Client client, String sql) throws SQLException {
+    Matcher position = POSITION.matcher(sql);
+    if (!position.matches()) {
+      return client.tryExecute(sql);
+    }
+    String name = position.group(1).replace("''", "'");
+    QualifiedName parsedName = QualifiedName.parse(name);
+    if (creationsByName.containsKey(parsedName) || identityNames.contains(parsedName)) {
+      return client.tryExecute(sql);
+    }
+    client.execute("BEGIN");
+    try {
+      new SequenceAdvancer(client)
+          .advanceSequence(
+              name,
+              new SequencePosition(
+                  Long.parseLong(position.group(2)), Boolean.parseBoolean(position.group(3))));
+    } catch (SQLException failure) {
+      if (Client.isTransient(failure)) {
+        throw failure;
+      }
+      client.execute("ROLLBACK");
+      return Optional.of(String.valueOf(failure.getMessage()));
+    }
+    client.execute("COMMIT");
+    return Optional.empty();
   }
 }

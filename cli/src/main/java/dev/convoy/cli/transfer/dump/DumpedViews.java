@@ -1,5 +1,9 @@
 package dev.convoy.cli.transfer.dump;
 
+import java.util.stream.Stream;
+import com.google.common.graph.Traverser;
+import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableSet;
 import static dev.convoy.cli.transfer.client.SqlText.unquoteName;
 import static java.util.Objects.requireNonNull;
 
@@ -29,11 +33,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the views of a dump, except for those that would not mean what they meant. */
 final class DumpedViews {
+  static final String PARENT_ONLY_REASON = "it reads a partitioned table without its partitions";
+
+  private static final Pattern WORD = Pattern.compile(DumpSyntax.NAME);
   private static final Pattern NAME_OR_LITERAL = Pattern.compile("'[^']*+'|" + DumpSyntax.NAME);
 
-  private static final Pattern ONLY_TABLE = Pattern.compile("\\bONLY " + DumpSyntax.QUALIFIED_NAME);
+  private static final Pattern ONLY_TABLE = Pattern.compile("\\b(?i:ONLY)\\s+" + DumpSyntax.QUALIFIED_NAME);
 
   private final Map<String, DumpSession.Namespace> namespaces;
+  private final DumpedObjects objects;
+  private final DumpedPolicies policies;
 
   /**
    * The last definition of each view: pg_dump writes a placeholder first to break a dependency
@@ -45,7 +54,9 @@ final class DumpedViews {
   private final Set<String> partitionedTables = new HashSet<>();
 
   /** {@code namespaces} is where each relation of the dump was, once all of it has been read. */
-  DumpedViews(Map<String, DumpSession.Namespace> namespaces) {
+  DumpedViews(Map<String, DumpSession.Namespace> namespaces, DumpedObjects objects, DumpedPolicies policies) {
+    this.objects = objects;
+    this.policies = policies;
     this.namespaces = namespaces;
   }
 
@@ -80,7 +91,7 @@ final class DumpedViews {
         tryCreateView(client, view, Sets.union(omittedTables, failures.keySet()))
             .ifPresentOrElse(failure -> failures.put(view, failure), () -> failures.remove(view));
       }
-    } while (failures.size() < remainingCount);
+    } while (objects.retryFunctions(this) || failures.size() < remainingCount);
     failures.forEach(
         (view, failure) -> DumpReport.printOmission("CREATE VIEW " + view + " (" + failure + ")"));
   }
@@ -104,21 +115,66 @@ final class DumpedViews {
                 return convertName(name, requireNonNull(namespaces.get(view)));
               });
       checkColumnTypes(sql, readRelations);
-      if (ONLY_TABLE
-          .matcher(sql)
-          .results()
-          .anyMatch(
-              table ->
-                  partitionedTables.contains(
-                      getLabel(
-                          table.group(1) == null ? null : unquoteName(table.group(1)),
-                          unquoteName(table.group(2)))))) {
-        return Optional.of("it reads a partitioned table without its partitions");
+      if (readsParentOnly(sql)) {
+        return Optional.of(PARENT_ONLY_REASON);
       }
-      return client.tryExecute(converted);
+      Optional<String> reason =
+          objects
+              .findOmittedCall(sql)
+              .or(() -> policies.findBypassedTable(view, table -> isReadAsOwner(table, sql, readRelations)));
+      return reason.isPresent() ? reason : client.tryExecute(converted);
     } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
     }
+  }
+
+  /** Returns whether {@code sql} has ONLY before a table that takes the rows of its partitions. */
+  boolean readsParentOnly(String sql) {
+    return ONLY_TABLE
+        .matcher(sql)
+        .results()
+        .anyMatch(
+            name ->
+                partitionedTables.stream()
+                    .map(TableLabel::parse)
+                    .anyMatch(
+                        table ->
+                            table.name().equals(unquoteName(name.group(2)))
+                                && (name.group(1) == null
+                                    || table.schema().equals(unquoteName(name.group(1))))));
+  }
+
+  /** The functions below a materialized view also run as its owner, and those of a view do not. */
+  private boolean isReadAsOwner(String table, String viewSql, List<String> readRelations) {
+    if (readRelations.contains(table) || !viewSql.startsWith("CREATE MATERIALIZED ")) {
+      return readRelations.contains(table);
+    }
+    Set<String> names =
+        ImmutableSet.copyOf(
+            Traverser.<String>forGraph(this::listUsedNames).breadthFirst(listWords(viewSql)));
+    return names.stream()
+        .flatMap(objects::streamFunctionTexts)
+        .anyMatch(function -> listWords(function).contains(TableLabel.parse(table).name()));
+  }
+
+  /** Returns the words of the functions and views that are called {@code name}. */
+  private List<String> listUsedNames(String name) {
+    return Stream.concat(
+            objects.streamFunctionTexts(name),
+            Maps.filterKeys(definitions, view -> TableLabel.parse(view).name().equals(name)).values().stream())
+        .flatMap(sql -> listWords(sql).stream())
+        .toList();
+  }
+
+  /** Includes the words in literals, since the body of a function is one. */
+  private static List<String> listWords(String sql) {
+    return WORD.matcher(sql.replace('$', ' ')).results().map(word -> unquoteName(word.group())).toList();
+  }
+
+  boolean namesChangedTable(String sql) {
+    List<String> words = listWords(sql);
+    return changedColumnsByTable.keySet().stream()
+        .anyMatch(table -> words.contains(TableLabel.parse(table).name()));
   }
 
   private static String getLabel(@Nullable String schema, String name) {
