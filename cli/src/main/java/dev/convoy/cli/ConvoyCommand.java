@@ -1,6 +1,5 @@
 package dev.convoy.cli;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cli.transfer.ImportCommand;
@@ -10,6 +9,7 @@ import dev.convoy.cluster.NodeBuild;
 import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

@@ -153,8 +153,12 @@ final class UserTypeTest {
           .getCheckedOutput();
       assertThat(client.queryRows("SELECT stage FROM crates ORDER BY 1"))
           .containsExactly("held", "done");
-      client.assertFails("23514", "INSERT INTO crates VALUES ('new', NULL, 2)");
+      assertThat(
+              client.queryRows(
+                  "SELECT 1 FROM convoy.definitions WHERE definition LIKE '%weight_check1%'"))
+          .hasSize(removal.contains("DROP CONSTRAINT") ? 0 : 1);
     }
+    client.assertFails("23514", "INSERT INTO crates VALUES ('new', NULL, 2)");
   }
 
   @ParameterizedTest

@@ -7,9 +7,11 @@ import dev.convoy.repository.ShardManifest.PackedSegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * interrupted attempt has stored.
  */
 public final class ShardWriter {
+  private final Repository repository;
   private final AreaWriter objects;
   private final int targetPackBytes;
   private final @Nullable ObjectKey previousManifest;
@@ -27,6 +30,7 @@ public final class ShardWriter {
   private final List<AddedSegment> addedSegments = new ArrayList<>();
   private final Map<String, UnpackedSegment> unpackedSegmentsByHash = new LinkedHashMap<>();
   private final List<ObjectKey> indexKeys = new ArrayList<>();
+  private final Set<ObjectKey> intactPacks = new HashSet<>();
   private int unpackedBytes;
 
   /** What a replica knows of a segment file without reading it. */
@@ -48,6 +52,7 @@ public final class ShardWriter {
       int targetPackBytes) {
     String area = ObjectKey.getShardArea(shardIndex);
     objects = new AreaWriter(repository, area, backupNumber);
+    this.repository = repository;
     this.previousManifest = previousManifest;
     this.targetPackBytes = targetPackBytes;
     Map<String, Long> objectSizes =
@@ -82,21 +87,37 @@ public final class ShardWriter {
     }
   }
 
-  public boolean containsFile(FileIdentity identity) {
-    return segmentsByIdentity.containsKey(identity);
-  }
-
-  /** Calls {@code fileReader} unless {@link #containsFile} is true. */
+  /** Calls {@code fileReader} unless an intact pack has the file. */
   public void addSegment(
       FileIdentity identity, Supplier<byte[]> fileReader, int rowCount, byte[] excludedPositions) {
     PackedSegment known = segmentsByIdentity.get(identity);
-    String hash = known != null ? known.hash() : addFile(identity, fileReader.get());
+
+    String hash =
+        known != null && hasIntactSegment(known.hash())
+            ? known.hash()
+            : addFile(identity, fileReader.get());
     addedSegments.add(new AddedSegment(identity.tableId(), hash, rowCount, excludedPositions));
+  }
+
+  /** Reads each pack once, and forgets the segments of a corrupt one. */
+  private boolean hasIntactSegment(String hash) {
+    PackedSegment segment = segmentsByHash.get(hash);
+    if (segment == null) {
+      return false;
+    }
+    ObjectKey pack = segment.pack();
+    if (intactPacks.contains(pack)
+        || Repository.readIfIntact(() -> repository.readObject(pack)).isPresent()) {
+      intactPacks.add(pack);
+      return true;
+    }
+    segmentsByHash.values().removeIf(other -> other.pack().equals(pack));
+    return false;
   }
 
   private String addFile(FileIdentity identity, byte[] bytes) {
     String hash = ObjectKey.computeHash(bytes);
-    if (!segmentsByHash.containsKey(hash)
+    if (!hasIntactSegment(hash)
         && unpackedSegmentsByHash.putIfAbsent(hash, new UnpackedSegment(identity, bytes)) == null) {
       unpackedBytes += bytes.length;
       if (unpackedBytes >= targetPackBytes) {
@@ -111,6 +132,7 @@ public final class ShardWriter {
     ByteBuffer pack = ByteBuffer.allocate(unpackedBytes);
     unpackedSegmentsByHash.values().forEach(segment -> pack.put(segment.bytes()));
     ObjectKey key = objects.writeObject(ObjectKey.Kind.PACK, pack.array());
+    intactPacks.add(key);
     List<Entry> entries = new ArrayList<>();
     int offset = 0;
     for (Map.Entry<String, UnpackedSegment> unpacked : unpackedSegmentsByHash.entrySet()) {

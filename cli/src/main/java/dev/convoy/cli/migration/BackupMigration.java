@@ -13,21 +13,13 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Converts a backup of any release to what this release restores. */
 public final class BackupMigration {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final byte[] REPLACEMENT_CHARACTER = "\uFFFD".getBytes(UTF_8);
-  private static final Pattern PREDICATE_OVERFLOW =
-      Pattern.compile(
-          "(?:date|timestamp|oid) out of range[^\"\\n]* in the predicate of index \"(.*)\"");
-
-  /** An index that cannot hold a row of its table. */
-  public record InvalidIndex(String name, String reason) {}
 
   private BackupMigration() {}
 
@@ -68,27 +60,34 @@ public final class BackupMigration {
               .map(
                   definition ->
                       definition.withSql(DefinitionUpgrade.upgradeSearchPaths(definition.sql())))
+              .map(RoleUpgrade::limitDefaultPrivileges)
               .toList();
     }
+    return new BackupManifest(
+        manifest.snapshotId(),
+        manifest.snapshotVersion(),
+        upgradeDefinitions(definitions),
+        manifest.parts());
+  }
+
+  /** An upgraded cluster keeps the definitions of earlier releases, so any backup can have them. */
+  public static List<Definition> upgradeDefinitions(List<Definition> definitions) {
     List<Definition> userObjects =
         definitions.stream().filter(Definition::isTypeOrFunction).toList();
-    // An upgraded cluster keeps such definitions, so any backup can have them.
-    definitions =
-        definitions.stream()
-            .map(
-                definition ->
-                    userObjects.stream().noneMatch(definition::namesObject)
-                        ? upgradeSchemas(definition)
-                        : definition)
-            .map(
-                definition ->
-                    definition.withSql(
-                        DefinitionUpgrade.upgradeOperands(
-                            DefinitionUpgrade.upgradeEscapes(definition.sql()))))
-            .map(RoleUpgrade::omitReservedRole)
-            .toList();
-    return new BackupManifest(
-        manifest.snapshotId(), manifest.snapshotVersion(), definitions, manifest.parts());
+    return definitions.stream()
+        .map(SequenceUpgrade::upgradeSequence)
+        .map(
+            definition ->
+                userObjects.stream().noneMatch(definition::namesObject)
+                    ? upgradeSchemas(definition)
+                    : definition)
+        .map(
+            definition ->
+                definition.withSql(
+                    DefinitionUpgrade.upgradeOperands(
+                        DefinitionUpgrade.upgradeEscapes(definition.sql()))))
+        .map(RoleUpgrade::omitReservedRole)
+        .toList();
   }
 
   /**
@@ -97,18 +96,6 @@ public final class BackupMigration {
    */
   public static List<String> separateDefaults(String sql, String tableName) {
     return DefinitionUpgrade.separateDefaults(sql, tableName);
-  }
-
-  /**
-   * Returns the index whose predicate overflowed in a load. Earlier releases did not check the
-   * range of date arithmetic, and stored such rows.
-   */
-  public static Optional<InvalidIndex> findInvalidIndex(IOException failure) {
-    return PREDICATE_OVERFLOW
-        .matcher(String.valueOf(failure.getMessage()))
-        .results()
-        .findFirst()
-        .map(overflow -> new InvalidIndex(overflow.group(1), overflow.group()));
   }
 
   /** Version 0.1.0 could store a zero byte in text, which is invalid. Returns their count. */

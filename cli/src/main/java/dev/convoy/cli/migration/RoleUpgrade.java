@@ -1,5 +1,6 @@
 package dev.convoy.cli.migration;
 
+import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,7 +16,19 @@ final class RoleUpgrade {
   private static final Pattern CREATE_RESERVED_ROLE =
       Pattern.compile("CREATE ROLE \"(public|convoy_own_all_tables)\"(?!\")");
 
+  private static final Pattern DEFAULT_GRANT =
+      Pattern.compile(
+          "((?:^|; )ALTER DEFAULT PRIVILEGES FOR ROLE " + SqlText.QUOTED_NAME + ") GRANT ");
+
   private RoleUpgrade() {}
+
+  /** Before format 3, {@code public} was the only schema, and a default privilege had no scope. */
+  static Definition limitDefaultPrivileges(Definition definition) {
+    return definition.sql().startsWith("ALTER DEFAULT PRIVILEGES ")
+        ? definition.withSql(
+            DEFAULT_GRANT.matcher(definition.sql()).replaceAll("$1 IN SCHEMA public GRANT "))
+        : definition;
+  }
 
   static Definition omitReservedRole(Definition definition) {
     Matcher role = CREATE_RESERVED_ROLE.matcher(definition.sql());

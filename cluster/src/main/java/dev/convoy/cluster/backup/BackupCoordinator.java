@@ -23,10 +23,12 @@ import dev.convoy.repository.Repository;
 import dev.convoy.repository.store.StoreLocation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Takes backups. */
@@ -34,12 +36,11 @@ record BackupCoordinator(
     Gateway gateway,
     MetadataClient metadata,
     TaskRunner tasks,
-    Function<Snapshot, List<BackupCatalog.Definition>> definitionLister) {
+    Supplier<CatalogReader> catalogReader) {
+  /** A greater lead of the previous backup is taken for an error of its clock. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
 
-  /**
-   * Returns a complete backup that has every commit from before this call. It may be that of a
-   * concurrent call.
-   */
+  /** Returns a complete backup that has every commit from before this call. */
   BackupDescriptor takeBackup(StoreLocation location, AtomicLong byteCount) {
     try (Repository repository = Repository.open(location)) {
       return tasks.callWithRetries(byteCount, attempt -> runAttempt(repository, location, attempt));
@@ -93,7 +94,12 @@ record BackupCoordinator(
     BackupDescriptor backup =
         new BackupDescriptor(
             number,
-            Math.max(timeMillis, previous.map(earlier -> earlier.timeMillis() + 1).orElse(0L)),
+            previous
+                .map(earlier -> earlier.timeMillis() + 1)
+                .filter(
+                    minTime ->
+                        minTime > timeMillis && minTime <= timeMillis + MAX_CLOCK_SKEW_MILLIS)
+                .orElse(timeMillis),
             snapshot.getClusterId(),
             snapshot.getVersion(),
             used.version(),
@@ -102,24 +108,19 @@ record BackupCoordinator(
             uploads.stream().map(JobStatus.UploadedShard::shard).toList(),
             catalogWriter.getAddedBytes()
                 + uploads.stream().mapToLong(JobStatus.UploadedShard::addedBytes).sum());
-    return repository.tryPublishBackup(backup)
-        ? backup
-        : Repository.readIfIntact(
-                () -> repository.readBackup(repository.listBackups().lastNumber()))
-            .filter(
-                other ->
-                    other.clusterId() == backup.clusterId() && other.version() >= backup.version())
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "a concurrent backup to " + location + " has taken the number " + number));
+    // The concurrent backup may be of a copy of this cluster, with its id but another history.
+    if (!repository.tryPublishBackup(backup)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a concurrent backup to " + location + " has taken the number " + number);
+    }
+    return backup;
   }
 
   private BackupCatalog captureCatalog(Snapshot snapshot) {
     CatalogContents contents = snapshot.getContents();
     TableDamage.requireIntactTables(contents);
-    List<BackupCatalog.Definition> definitions = definitionLister.apply(snapshot);
+    List<BackupCatalog.Definition> definitions = catalogReader.get().listDefinitions(snapshot);
     List<TableDescriptor> tables =
         definitions.stream()
             .filter(BackupCatalog.Definition::hasRows)
@@ -137,8 +138,7 @@ record BackupCoordinator(
             "table \"" + table.name() + "\" is being repaired after a loss of data");
       }
     }
-    return new BackupCatalog(
-        definitions,
+    List<BackupCatalog.Table> sources =
         tables.stream()
             .map(
                 table ->
@@ -148,6 +148,15 @@ record BackupCoordinator(
                             .map(IndexState::descriptor)
                             .filter(IndexDescriptor::hasKnownRows)
                             .toList()))
-            .toList());
+            .toList();
+    Map<String, String> directories =
+        OidTranslation.encodeDirectories(
+            sources, kind -> catalogReader.get().getDirectory(snapshot, kind));
+    return new BackupCatalog(
+        definitions,
+        sources,
+        directories.isEmpty() || !snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)
+            ? null
+            : directories);
   }
 }

@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.convoy.cluster.schema.BackupSchedule;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Starts the due backups, on the metadata leader. Used by one thread. */
 final class BackupScheduler {
@@ -17,7 +16,7 @@ final class BackupScheduler {
 
   private final PolledJobs jobs;
   private final RepositoryStatuses statuses;
-  private final Function<BackupSchedule, PolledJobs.Body> bodyFactory;
+  private final BiFunction<String, BackupSchedule, PolledJobs.Body> bodyFactory;
   private final Map<BackupSchedule, Run> lastRuns = new HashMap<>();
 
   private record Run(long jobId, long startMillis) {}
@@ -25,28 +24,31 @@ final class BackupScheduler {
   BackupScheduler(
       PolledJobs jobs,
       RepositoryStatuses statuses,
-      Function<BackupSchedule, PolledJobs.Body> bodyFactory) {
+      BiFunction<String, BackupSchedule, PolledJobs.Body> bodyFactory) {
     this.jobs = jobs;
     this.statuses = statuses;
     this.bodyFactory = bodyFactory;
   }
 
   /** Also cancels the backups of all other schedules. */
-  void startDueBackups(Collection<BackupSchedule> schedules) {
+  void startDueBackups(Map<String, BackupSchedule> schedules) {
     for (BackupSchedule ended :
-        List.copyOf(Sets.difference(lastRuns.keySet(), Set.copyOf(schedules)))) {
+        List.copyOf(Sets.difference(lastRuns.keySet(), Set.copyOf(schedules.values())))) {
       jobs.cancelJob(requireNonNull(lastRuns.remove(ended)).jobId());
     }
     long nowMillis = System.currentTimeMillis();
-    for (BackupSchedule schedule : schedules) {
+    for (Map.Entry<String, BackupSchedule> entry : schedules.entrySet()) {
+      BackupSchedule schedule = entry.getValue();
       Run last = lastRuns.get(schedule);
       boolean mayStart =
           last == null
               || (!jobs.tryExtendJob(last.jobId())
                   && nowMillis - last.startMillis()
                       >= Math.min(schedule.intervalMillis(), MAX_RETRY_DELAY_MILLIS));
-      if (mayStart && isDue(schedule, statuses.getStatus(schedule.location().uri()))) {
-        lastRuns.put(schedule, new Run(jobs.startJob(bodyFactory.apply(schedule)), nowMillis));
+      if (mayStart && isDue(schedule, statuses.getStatus(entry.getKey()))) {
+        lastRuns.put(
+            schedule,
+            new Run(jobs.startJob(bodyFactory.apply(entry.getKey(), schedule)), nowMillis));
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.backup;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.Cluster;
-import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.raft.Futures;
@@ -9,7 +9,6 @@ import dev.convoy.cluster.schema.BackupSchedule;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
-import dev.convoy.repository.BackupCatalog;
 import dev.convoy.repository.BackupDescriptor;
 import dev.convoy.repository.Repository;
 import dev.convoy.repository.RepositoryPruner;
@@ -22,13 +21,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,8 +45,7 @@ public final class BackupService implements AutoCloseable {
   private final BackupScheduler scheduler;
   private final BackupCoordinator backups;
   private final RestoreCoordinator restores;
-  private final CompletableFuture<Function<Snapshot, List<BackupCatalog.Definition>>>
-      definitionLister = new CompletableFuture<>();
+  private final CompletableFuture<CatalogReader> catalogReader = new CompletableFuture<>();
   private long tickCount;
 
   /** Deletes {@code temporaryDirectory}, which must be on the file system of the replicas. */
@@ -78,19 +74,18 @@ public final class BackupService implements AutoCloseable {
     statuses = new RepositoryStatuses(transport, () -> cluster.getKnownMembers().listNodeIds());
     scheduler =
         new BackupScheduler(
-            jobs, statuses, schedule -> byteCount -> runSchedule(schedule, byteCount));
-    backups =
-        new BackupCoordinator(
-            gateway, metadata, tasks, snapshot -> Futures.await(definitionLister).apply(snapshot));
-    restores = new RestoreCoordinator(cluster, gateway, metadata, tasks);
+            jobs,
+            statuses,
+            (name, schedule) -> byteCount -> runSchedule(name, schedule, byteCount));
+    backups = new BackupCoordinator(gateway, metadata, tasks, () -> Futures.await(catalogReader));
+    restores =
+        new RestoreCoordinator(
+            cluster, gateway, metadata, tasks, () -> Futures.await(catalogReader));
   }
 
-  /**
-   * Backups wait for this call. {@code lister} returns the rows of {@code convoy.definitions} for a
-   * superuser.
-   */
-  public void setDefinitionLister(Function<Snapshot, List<BackupCatalog.Definition>> lister) {
-    definitionLister.complete(lister);
+  /** Backups and restores wait for this call. */
+  public void setCatalogReader(CatalogReader reader) {
+    catalogReader.complete(reader);
   }
 
   /** Returns within a second, and throws the failure of the request's job. */
@@ -121,8 +116,8 @@ public final class BackupService implements AutoCloseable {
    * leader.
    */
   public void runPeriodicTasks(Optional<CatalogContents> leaderContents) {
-    Collection<BackupSchedule> schedules =
-        leaderContents.orElse(CatalogContents.EMPTY).getMap(CatalogMap.BACKUP_SCHEDULES).values();
+    Map<String, BackupSchedule> schedules =
+        leaderContents.orElse(CatalogContents.EMPTY).getMap(CatalogMap.BACKUP_SCHEDULES);
     scheduler.startDueBackups(schedules);
     jobs.cancelExpiredJobs();
     if (leaderContents.isPresent() && tickCount++ % TICKS_PER_BROADCAST == 0) {
@@ -131,48 +126,81 @@ public final class BackupService implements AutoCloseable {
     }
   }
 
+  private Map<String, BackupSchedule> readSchedules() {
+    return gateway.readSchema().getMap(CatalogMap.BACKUP_SCHEDULES);
+  }
+
+  /**
+   * Returns the key of a repository's schedule and status. It is the URI, unless a repository on
+   * another server has that.
+   */
+  private String findName(StoreLocation location) {
+    Map<String, BackupSchedule> schedules = readSchedules();
+    String address = location.formatAddress();
+    return findScheduleName(schedules, address)
+        .orElse(
+            !schedules.containsKey(location.uri())
+                ? location.uri()
+                : location.endpoint() == null ? address + " at Amazon S3" : address);
+  }
+
+  private static Optional<String> findScheduleName(
+      Map<String, BackupSchedule> schedules, String address) {
+    return Maps.filterValues(
+            schedules, schedule -> schedule.location().formatAddress().equals(address))
+        .keySet()
+        .stream()
+        .findFirst();
+  }
+
   private JobStatus.Report runCommand(RepositoryRequest.Backup request, AtomicLong byteCount) {
-    String uri = request.location().uri();
-    Repository.initialize(request.location());
+    StoreLocation location = request.location();
+    String name = findName(location);
+    Repository.initialize(location);
     JobStatus.Report report =
         callRecordingFailure(
-            uri, () -> backUpAndPrune(request.location(), request.retentionMillis(), byteCount));
+            name, () -> backUpAndPrune(name, location, request.retentionMillis(), byteCount));
     if (request.intervalMillis() != null) {
       storeSchedule(
-          uri,
-          new BackupSchedule(
-              request.location(), request.intervalMillis(), request.retentionMillis()));
+          findName(location),
+          new BackupSchedule(location, request.intervalMillis(), request.retentionMillis()));
     }
     return report;
   }
 
-  private JobStatus.Report endSchedule(String uri) {
-    Set<String> uris = gateway.readSchema().getMap(CatalogMap.BACKUP_SCHEDULES).keySet();
-    if (!uris.contains(uri)) {
+  private JobStatus.Report endSchedule(String address) {
+    Map<String, BackupSchedule> schedules = readSchedules();
+    String name = findScheduleName(schedules, address).orElse(address);
+    if (!schedules.containsKey(name)) {
       return new JobStatus.Report(
-          List.of("%s has no schedule. The scheduled repositories are: %s".formatted(uri, uris)));
+          List.of(
+              "%s has no schedule. The scheduled repositories are: %s"
+                  .formatted(
+                      address,
+                      schedules.values().stream()
+                          .map(schedule -> schedule.location().formatAddress())
+                          .toList())));
     }
-    storeSchedule(uri, null);
+    storeSchedule(name, null);
     return new JobStatus.Report(
-        List.of("The schedule of " + uri + " has ended. Its backups stay."));
+        List.of("The schedule of " + name + " has ended. Its backups stay."));
   }
 
-  private void storeSchedule(String uri, @Nullable BackupSchedule schedule) {
+  private void storeSchedule(String name, @Nullable BackupSchedule schedule) {
     gateway.changeSchema(
-        new SchemaChange.Put(CatalogMap.BACKUP_SCHEDULES.createEntry(uri, schedule)));
-    statuses.broadcastSchedules(gateway.readSchema().getMap(CatalogMap.BACKUP_SCHEDULES).values());
+        new SchemaChange.Put(CatalogMap.BACKUP_SCHEDULES.createEntry(name, schedule)));
+    statuses.broadcastSchedules(readSchedules());
   }
 
-  private JobStatus.Report runSchedule(BackupSchedule schedule, AtomicLong byteCount) {
-    String uri = schedule.location().uri();
+  private JobStatus.Report runSchedule(String name, BackupSchedule schedule, AtomicLong byteCount) {
     return callRecordingFailure(
-        uri,
+        name,
         () -> {
-          if (statuses.getStatus(uri).lastBackupMillis() == 0) {
-            loadStatus(schedule.location());
+          if (statuses.getStatus(name).lastBackupMillis() == 0) {
+            loadStatus(name, schedule.location());
           }
-          return BackupScheduler.isDue(schedule, statuses.getStatus(uri))
-              ? backUpAndPrune(schedule.location(), schedule.retentionMillis(), byteCount)
+          return BackupScheduler.isDue(schedule, statuses.getStatus(name))
+              ? backUpAndPrune(name, schedule.location(), schedule.retentionMillis(), byteCount)
               : new JobStatus.Report(List.of());
         });
   }
@@ -191,19 +219,18 @@ public final class BackupService implements AutoCloseable {
     }
   }
 
-  private void loadStatus(StoreLocation location) {
+  private void loadStatus(String name, StoreLocation location) {
     try (Repository repository = Repository.open(location)) {
       Repository.readIfIntact(() -> repository.readBackup(repository.listBackups().lastNumber()))
           .filter(backup -> backup.clusterId() == metadata.getClusterId())
-          .ifPresent(
-              backup -> statuses.changeStatus(location.uri(), status -> status.withBackup(backup)));
+          .ifPresent(backup -> statuses.changeStatus(name, status -> status.withBackup(backup)));
     }
   }
 
   private JobStatus.Report backUpAndPrune(
-      StoreLocation location, @Nullable Long retentionMillis, AtomicLong byteCount) {
+      String name, StoreLocation location, @Nullable Long retentionMillis, AtomicLong byteCount) {
     BackupDescriptor backup = backups.takeBackup(location, byteCount);
-    statuses.changeStatus(location.uri(), status -> status.withBackup(backup));
+    statuses.changeStatus(name, status -> status.withBackup(backup));
     List<String> lines = new ArrayList<>();
     lines.add(
         "Backup %d of version %d at %s is in %s. It holds %d bytes, and has added %d."
@@ -222,7 +249,7 @@ public final class BackupService implements AutoCloseable {
                 .formatText());
       }
     }
-    statuses.changeStatus(location.uri(), RepositoryStatus::withoutFailure);
+    statuses.changeStatus(name, RepositoryStatus::withoutFailure);
     LOG.info(String.join(" ", lines));
     return new JobStatus.Report(lines);
   }

@@ -17,6 +17,7 @@ public sealed interface RepositoryRequest {
       StoreLocation location, @Nullable Long intervalMillis, @Nullable Long retentionMillis)
       implements RepositoryRequest {}
 
+  /** {@code uri} may be an {@linkplain StoreLocation#formatAddress address}. */
   @Tag("EndSchedule")
   record EndSchedule(String uri) implements RepositoryRequest {}
 

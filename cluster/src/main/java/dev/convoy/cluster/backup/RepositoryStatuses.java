@@ -5,7 +5,6 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.Tag;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -57,14 +56,13 @@ final class RepositoryStatuses {
     broadcastUpdate(new Update(List.of(change.apply(getStatus(uri))), false));
   }
 
-  synchronized void broadcastSchedules(Collection<BackupSchedule> schedules) {
+  synchronized void broadcastSchedules(Map<String, BackupSchedule> schedules) {
     broadcastUpdate(
         new Update(
-            schedules.stream()
+            schedules.entrySet().stream()
                 .map(
-                    schedule ->
-                        getStatus(schedule.location().uri())
-                            .withInterval(schedule.intervalMillis()))
+                    entry ->
+                        getStatus(entry.getKey()).withInterval(entry.getValue().intervalMillis()))
                 .toList(),
             true));
   }

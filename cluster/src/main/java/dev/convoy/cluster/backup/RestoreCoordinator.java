@@ -14,43 +14,100 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.repository.BackupCatalog;
 import dev.convoy.repository.BackupDescriptor;
 import dev.convoy.repository.Repository;
+import dev.convoy.repository.ShardManifest;
 import dev.convoy.repository.store.StoreLocation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Loads the rows of a backup into tables that exist and are empty. Every step can be repeated. */
 record RestoreCoordinator(
-    Cluster cluster, Gateway gateway, MetadataClient metadata, TaskRunner tasks) {
+    Cluster cluster,
+    Gateway gateway,
+    MetadataClient metadata,
+    TaskRunner tasks,
+    Supplier<CatalogReader> catalogReader) {
   private static final long REGISTRATION_DELAY_MILLIS = 1200;
 
-  /** Returns a line for each index that could not be built. */
+  /** Returns a line for each index that could not be built, and for the OIDs that it has kept. */
   List<String> restoreRows(RepositoryRequest.Restore request, AtomicLong byteCount) {
     BackupDescriptor backup;
-    List<BackupCatalog.Table> sources;
+    BackupCatalog catalog;
     try (Repository repository = Repository.open(request.location())) {
       backup = repository.readBackup(request.backupNumber());
-      sources =
-          repository.readCatalog(backup).tables().stream()
-              .filter(table -> request.tableIds().contains(table.descriptor().tableId()))
-              .toList();
+      catalog = repository.readCatalog(backup);
     }
+    List<BackupCatalog.Table> sources =
+        catalog.tables().stream()
+            .filter(table -> request.tableIds().contains(table.descriptor().tableId()))
+            .toList();
+    Set<String> omissions = new LinkedHashSet<>();
     return tasks.callWithRetries(
         byteCount,
         attempt -> {
           RestoredTables tables =
               new RestoredTables(gateway, findRestoreId(request.progressTable()), sources);
+          OidTranslation translation = createTranslation(catalog, sources, omissions);
           if (!tables.prepareTables().isFinished()) {
             skipStoredNumbers(backup);
-            attempt.startTasks(assignShards(request.location(), backup, tables));
-            var _ = attempt.awaitResults();
-            tables.publishTables(backup.shards().size());
+            attempt.startTasks(assignShards(request.location(), backup, tables, translation));
+            attempt
+                .awaitResults()
+                .forEach(result -> omissions.addAll(((JobStatus.Report) result).lines()));
+            tables.publishTables(
+                backup.shards().size(), countStoredRows(request.location(), backup));
           }
-          return completeTables(sources);
+          omissions.addAll(completeTables(sources));
+          return List.copyOf(omissions);
         });
+  }
+
+  /** Returns null, and reports the columns that need one, if the names are unknown. */
+  private @Nullable OidTranslation createTranslation(
+      BackupCatalog catalog, List<BackupCatalog.Table> sources, Set<String> omissions) {
+    try (Snapshot snapshot = gateway.acquireSnapshot()) {
+      Map<String, String> storedDirectories = catalog.objectDirectories();
+      if (storedDirectories != null && snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+        return new OidTranslation(
+            storedDirectories,
+            OidTranslation.encodeDirectories(
+                sources, kind -> catalogReader.get().getDirectory(snapshot, kind)));
+      }
+    }
+    for (BackupCatalog.Table source : sources) {
+      OidTranslation.streamNamedColumns(source.descriptor())
+          .forEach(
+              column ->
+                  omissions.add(
+                      "the names in the column %s.%s.%s, which has the OIDs of the backed-up cluster (both clusters need version 5)"
+                          .formatted(
+                              source.descriptor().schema(),
+                              source.descriptor().name(),
+                              column.name())));
+    }
+    return null;
+  }
+
+  /** Returns the row count of each table and index of {@code backup}, by its id there. */
+  private static Map<Long, Long> countStoredRows(StoreLocation location, BackupDescriptor backup) {
+    try (Repository repository = Repository.open(location)) {
+      return backup.shards().stream()
+          .flatMap(shard -> repository.readManifest(shard.manifest()).entries().stream())
+          .collect(
+              Collectors.groupingBy(
+                  ShardManifest.Entry::tableId,
+                  Collectors.summingLong(ShardManifest.Entry::rowCount)));
+    }
   }
 
   /**
@@ -84,7 +141,10 @@ record RestoreCoordinator(
 
   /** A shard of the backup goes to the replicas of the shard with the start of its hash range. */
   private List<TaskRunner.Assignment> assignShards(
-      StoreLocation location, BackupDescriptor backup, RestoredTables tables) {
+      StoreLocation location,
+      BackupDescriptor backup,
+      RestoredTables tables,
+      @Nullable OidTranslation translation) {
     int storedCount = backup.shards().size();
     try (Snapshot snapshot = gateway.acquireSnapshot()) {
       return IntStream.range(0, storedCount)
@@ -96,7 +156,8 @@ record RestoreCoordinator(
                           new RestoreState.SourceShard(tables.restoreId(), shardIndex),
                           storedCount,
                           backup.shards().get(shardIndex).manifest(),
-                          tables.sources()),
+                          tables.sources(),
+                          translation),
                       snapshot.getReplicaNodeIds(
                           shardIndex * snapshot.getShardMap().shardCount() / storedCount)))
           .toList();

@@ -6,6 +6,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.loss.ShardScanner;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogEntry;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -15,9 +16,11 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.repository.BackupCatalog;
+import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -69,6 +72,8 @@ record RestoredTables(Gateway gateway, long restoreId, List<BackupCatalog.Table>
     if (snapshot.getTableVersion(created.tableId()) != 0 || !hasSameLayout(stored, created)) {
       throw createChangeFailure(stored);
     }
+    requireStoredLabels(stored, created);
+    transaction.putEntry(CatalogMap.RESTORED_TABLES, created.tableId(), null);
     // The new table id fails the transactions that have begun to write.
     TableDescriptor table =
         transaction.rewriteTable(
@@ -97,12 +102,35 @@ record RestoredTables(Gateway gateway, long restoreId, List<BackupCatalog.Table>
     transaction.putEntry(CatalogMap.RESTORED_TABLES, table.tableId(), restoreId);
   }
 
-  /** Types are compared by name, because a type that the restore has created has a new id. */
+  /** The rows hold the sort keys of their enum labels. */
+  private static void requireStoredLabels(TableDescriptor stored, TableDescriptor created) {
+    for (int ordinal = 0; ordinal < stored.columns().size(); ordinal++) {
+      EnumType storedType = stored.columns().get(ordinal).type().getScalarType().enumType();
+      EnumType type = created.columns().get(ordinal).type().getScalarType().enumType();
+      if (storedType != null
+          && type != null
+          && !storedType.labels().stream()
+              .allMatch(
+                  label ->
+                      type.labels().contains(label)
+                          && type.getSortKey(label) == storedType.getSortKey(label))) {
+        throw new SqlException(
+            SqlState.DUPLICATE_OBJECT,
+            "type %s of \"%s\" is incompatible with that of the backup, which has the labels %s; drop the restored objects, and restore into another cluster"
+                .formatted(type, stored.name(), storedType.labels()));
+      }
+    }
+  }
+
+  /**
+   * Types are compared by name, because a type that the restore has created has a new id. An
+   * invalid primary key is left out.
+   */
   private static boolean hasSameLayout(TableDescriptor stored, TableDescriptor created) {
     return stored.getColumnTypes().toString().equals(created.getColumnTypes().toString())
         && stored.distribution() == created.distribution()
         && stored.shardKey() == created.shardKey()
-        && stored.primaryKey().equals(created.primaryKey());
+        && (created.primaryKey().isEmpty() || stored.primaryKey().equals(created.primaryKey()));
   }
 
   /** Returns the index of the backup whose segments {@code index} can use. */
@@ -147,7 +175,8 @@ record RestoredTables(Gateway gateway, long restoreId, List<BackupCatalog.Table>
   }
 
   /** Makes the tables usable, and starts the builds of the indexes that have no rows yet. */
-  void publishTables(int storedShardCount) {
+  void publishTables(int storedShardCount, Map<Long, Long> storedRowCounts) {
+    requireAllRows(storedRowCounts);
     commitChanges(
         (transaction, snapshot) -> {
           requireUnchangedShardMap(snapshot);
@@ -167,6 +196,38 @@ record RestoredTables(Gateway gateway, long restoreId, List<BackupCatalog.Table>
               restoreId,
               new RestoreState(snapshot.getShardMap().version(), true));
         });
+  }
+
+  /** An accepted loss of data removes the rows of a shard, but not the record of their parts. */
+  private void requireAllRows(Map<Long, Long> storedRowCounts) {
+    try (Snapshot snapshot = gateway.acquireSnapshot()) {
+      requireUnchangedShardMap(snapshot);
+      for (BackupCatalog.Table source : sources) {
+        TableDescriptor table = requireTable(snapshot.getContents(), source);
+        requireRowCount(
+            snapshot, table, storedRowCounts.getOrDefault(source.descriptor().tableId(), 0L));
+        for (IndexState index : snapshot.getContents().listIndexes(table.tableId())) {
+          // The predicate of an index whose rows were inserted may select others now.
+          findStoredIndex(source, index.descriptor())
+              .filter(stored -> stored.predicateSql() == null)
+              .ifPresent(
+                  stored ->
+                      requireRowCount(
+                          snapshot,
+                          index.descriptor().storage(),
+                          storedRowCounts.getOrDefault(stored.getIndexId(), 0L)));
+        }
+      }
+    }
+  }
+
+  private void requireRowCount(Snapshot snapshot, TableDescriptor storage, long expectedCount) {
+    long rowCount = new ShardScanner(gateway, snapshot, storage).countTableRows();
+    if (rowCount != expectedCount) {
+      throw createRestartFailure(
+          "\"%s\" has %d rows, but the backup has %d: data was lost"
+              .formatted(storage.name(), rowCount, expectedCount));
+    }
   }
 
   private void commitChanges(BiConsumer<Transaction, Snapshot> statement) {

@@ -20,17 +20,21 @@ import dev.convoy.repository.Repository;
 import dev.convoy.repository.ShardManifest;
 import dev.convoy.storage.scan.ExportedSegment;
 import dev.convoy.storage.write.RestoredPayload;
+import dev.convoy.types.vector.Batch;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * Restores one shard of a backup, in <em>parts</em> that commit together with the count of the
  * loaded segments. With an equal shard count, the segments of tables and indexes are logged as they
- * are. Otherwise the tables' rows are inserted.
+ * are. Otherwise the tables' rows are inserted, as are those whose OIDs are translated.
  */
 final class ShardLoad implements PolledJobs.Body {
   private static final long PART_BYTES = 64 << 20;
@@ -40,6 +44,9 @@ final class ShardLoad implements PolledJobs.Body {
   private final TransferResources resources;
   private final RestoredTables tables;
   private final Map<Long, BackupCatalog.Table> sourcesByStorageId = new HashMap<>();
+
+  private final Set<String> missingNames = new TreeSet<>();
+  private final Map<Long, Function<Batch, Batch>> translatorsByTableId = new HashMap<>();
 
   ShardLoad(ShardTask.Load task, Gateway gateway, TransferResources resources) {
     this.task = task;
@@ -52,6 +59,19 @@ final class ShardLoad implements PolledJobs.Body {
                 source
                     .streamStorage()
                     .forEach(storage -> sourcesByStorageId.put(storage.tableId(), source)));
+    OidTranslation translation = task.translation();
+    for (BackupCatalog.Table source : task.tables()) {
+      TableDescriptor table = source.descriptor();
+      if (translation != null && OidTranslation.streamNamedColumns(table).findAny().isPresent()) {
+        translatorsByTableId.put(
+            table.tableId(), translation.createTranslator(table, missingNames));
+      }
+    }
+  }
+
+  private boolean isTranslated(ShardManifest.Entry entry) {
+    return translatorsByTableId.containsKey(
+        requireNonNull(sourcesByStorageId.get(entry.tableId())).descriptor().tableId());
   }
 
   @Override
@@ -66,7 +86,14 @@ final class ShardLoad implements PolledJobs.Body {
             while (tryLoadNextPart(repository, entries, byteCount)) {
               TransferResources.checkCancellation();
             }
-            return new JobStatus.Report(List.of());
+            return new JobStatus.Report(
+                missingNames.stream()
+                    .map(
+                        name ->
+                            "the references to "
+                                + name
+                                + ", which does not exist; they have its former OID")
+                    .toList());
           }
         });
   }
@@ -84,7 +111,12 @@ final class ShardLoad implements PolledJobs.Body {
         return false;
       }
       int end = start;
-      for (long partBytes = 0; end < entries.size() && partBytes < PART_BYTES; end++) {
+      boolean isTranslated = isTranslated(entries.get(start));
+      for (long partBytes = 0;
+          end < entries.size()
+              && partBytes < PART_BYTES
+              && isTranslated(entries.get(end)) == isTranslated;
+          end++) {
         partBytes += entries.get(end).segment().length();
       }
       List<SchemaChange> progress =
@@ -98,7 +130,7 @@ final class ShardLoad implements PolledJobs.Body {
                   CatalogMap.RESTORES.createEntry(
                       task.source().restoreId(),
                       new RestoreState(snapshot.getShardMap().version(), false))));
-      if (task.shardCount() == snapshot.getShardMap().shardCount()) {
+      if (!isTranslated && task.shardCount() == snapshot.getShardMap().shardCount()) {
         try (SegmentTransaction segments =
             new SegmentTransaction(gateway, snapshot, TransferResources.PACK_BYTES)) {
           entries
@@ -166,7 +198,12 @@ final class ShardLoad implements PolledJobs.Body {
                   RestoredPayload.decodePositions(ByteBuffer.wrap(entry.excludedPositions())),
                   table,
                   directory,
-                  rows -> transaction.insertRows(table, rows));
+                  rows ->
+                      transaction.insertRows(
+                          table,
+                          translatorsByTableId
+                              .getOrDefault(entry.tableId(), Function.identity())
+                              .apply(rows)));
               return true;
             });
   }

@@ -6,6 +6,7 @@ import dev.convoy.repository.BackupCatalog;
 import dev.convoy.repository.ObjectKey;
 import dev.convoy.repository.store.StoreLocation;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ sealed interface ShardTask {
       RestoreState.SourceShard source,
       int shardCount,
       ObjectKey manifest,
-      List<BackupCatalog.Table> tables)
+      List<BackupCatalog.Table> tables,
+      @Appended @Nullable OidTranslation translation)
       implements ShardTask {}
 }

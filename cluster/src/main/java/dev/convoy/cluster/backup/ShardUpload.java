@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Uploads what a snapshot sees of a local replica. It links the files that the repository lacks, so
- * that compaction can delete all others meanwhile.
+ * Uploads what a snapshot sees of a local replica. It links the files, so that compaction can
+ * proceed meanwhile.
  */
 final class ShardUpload implements PolledJobs.Body {
   private final ShardTask.Upload task;
@@ -75,7 +75,7 @@ final class ShardUpload implements PolledJobs.Body {
               TransferResources.PACK_BYTES);
       return resources.callInTemporaryDirectory(
           directory -> {
-            List<CapturedSegment> segments = captureSegments(writer, directory);
+            List<CapturedSegment> segments = captureSegments(directory);
             closeScans();
             ThreadPriorities.lowerCurrentThread();
             return resources.callWithPermit(() -> uploadSegments(writer, segments, byteCount));
@@ -90,8 +90,7 @@ final class ShardUpload implements PolledJobs.Body {
     scans.clear();
   }
 
-  private List<CapturedSegment> captureSegments(ShardWriter writer, Path directory)
-      throws IOException {
+  private List<CapturedSegment> captureSegments(Path directory) throws IOException {
     List<CapturedSegment> segments = new ArrayList<>();
     for (Map.Entry<TableDescriptor, SplittableScan> scan : scans.entrySet()) {
       TableDescriptor table = scan.getKey();
@@ -99,9 +98,7 @@ final class ShardUpload implements PolledJobs.Body {
         ShardWriter.FileIdentity identity =
             new ShardWriter.FileIdentity(table.tableId(), segment.checksum(), segment.byteCount());
         Path link = Segment.getPath(directory, segments.size());
-        if (!writer.containsFile(identity)) {
-          Files.createLink(link, segment.path());
-        }
+        Files.createLink(link, segment.path());
         segments.add(
             new CapturedSegment(
                 identity,

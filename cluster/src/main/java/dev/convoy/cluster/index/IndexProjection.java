@@ -13,7 +13,6 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.time.EvaluationContext;
-import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import java.util.Comparator;
@@ -24,6 +23,8 @@ import java.util.stream.IntStream;
 /** Derives the rows of {@code index} from those of {@code table}. Thread-safe. */
 public record IndexProjection(
     TableDescriptor table, IndexDescriptor index, PredicateBinder binder) {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
   private record BoundPredicate(
       TableDescriptor table, Expression expression, List<Column> columns, int[] ordinals) {}
 
@@ -108,7 +109,7 @@ public record IndexProjection(
     try {
       return filter.selectRows(rows, matches);
     } catch (SqlException failure) {
-      if (!Timestamps.isRangeError(failure) && !"oid out of range".equals(failure.getMessage())) {
+      if (!failure.getState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {
         throw failure;
       }
       throw new SqlException(

@@ -9,6 +9,7 @@ import dev.convoy.cluster.index.RemoteScanService;
 import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
@@ -22,7 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Reads {@code table} from single shards, whether or not the catalog has it. */
-record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table)
+public record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table)
     implements ShardSource {
   @Override
   public void readColumns(int groupId, int[] ordinals, Consumer<Batch> consumer) {
@@ -31,6 +32,18 @@ record ShardScanner(Gateway gateway, Snapshot snapshot, TableDescriptor table)
 
   List<Integer> listShardIds() {
     return snapshot.getShardMap().listGroupIds();
+  }
+
+  /** Counts a replicated table on its first shard. */
+  public long countTableRows() {
+    List<Integer> shardIds = listShardIds();
+    return (table.distribution() == TableDistribution.REPLICATED
+            ? shardIds.subList(0, 1)
+            : shardIds)
+        .stream()
+            .mapToLong(
+                id -> countRows(startScan(id, Constant.TRUE, TableDescriptor.ROW_ID_ORDINAL)))
+            .sum();
   }
 
   /** Returns the id of the shard with the most rows. */

@@ -12,6 +12,9 @@ import java.util.Comparator;
  */
 @Tag("RestoreState")
 public record RestoreState(long shardMapVersion, boolean isFinished) {
+  /** The restore id in the mark of a table that is created, but not yet prepared. */
+  public static final long UNPREPARED_ID = -1;
+
   /** One shard of the backup that a restore loads. */
   @Tag("SourceShard")
   public record SourceShard(long restoreId, int shardIndex) implements Comparable<SourceShard> {

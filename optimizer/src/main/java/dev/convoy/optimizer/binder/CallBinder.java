@@ -122,7 +122,10 @@ final class CallBinder {
             ? new SequenceCalls(context).bindArguments(expressions, call)
             : expressions.applyExplicitCollation(call.arguments(), jsonCalls.bindArguments(call));
 
-    FunctionInvocation invocation = FunctionInvocation.tryResolve(context, call, arguments);
+    FunctionInvocation invocation =
+        SequenceCalls.namesSequence(call)
+            ? null
+            : FunctionInvocation.tryResolve(context, call, arguments);
     Expression result =
         invocation != null
             ? inlineFunction(invocation)

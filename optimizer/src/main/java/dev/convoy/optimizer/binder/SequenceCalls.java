@@ -35,6 +35,11 @@ record SequenceCalls(BindingContext context) {
         };
   }
 
+  /** Returns whether {@code call} has a literal name, which makes it the built-in function. */
+  static boolean namesSequence(Term.FunctionCall call) {
+    return isSequenceCall(call) && findLiteral(call.arguments().getFirst()).isPresent();
+  }
+
   List<Expression> bindArguments(ExpressionBinder expressions, Term.FunctionCall call) {
     List<Term> arguments = call.arguments();
     context.hasSequenceCall = true;

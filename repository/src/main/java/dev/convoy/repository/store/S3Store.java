@@ -1,5 +1,8 @@
 package dev.convoy.repository.store;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.ByteArrayInputStream;
@@ -10,6 +13,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +25,7 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -121,7 +127,27 @@ final class S3Store implements ObjectStore {
         });
   }
 
+  /**
+   * A socket has no timeout for writes. An interrupt, by the SDK's timeout or by a cancellation,
+   * closes it only on a virtual thread.
+   */
   private PutObjectResponse putObject(String key, byte[] bytes, @Nullable String ifNoneMatch) {
+    FutureTask<PutObjectResponse> upload =
+        new FutureTask<>(() -> sendObject(key, bytes, ifNoneMatch));
+    Thread.startVirtualThread(upload);
+    try {
+      return upload.get();
+    } catch (InterruptedException failure) {
+      upload.cancel(true);
+      Thread.currentThread().interrupt();
+      throw AbortedException.create("the upload was cancelled", failure);
+    } catch (ExecutionException failure) {
+      Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+      throw new AssertionError(failure);
+    }
+  }
+
+  private PutObjectResponse sendObject(String key, byte[] bytes, @Nullable String ifNoneMatch) {
     return client.putObject(
         request -> request.bucket(bucket).key(keyPrefix + key).ifNoneMatch(ifNoneMatch),
         RequestBody.fromContentProvider(

@@ -16,6 +16,11 @@ public record StoreLocation(
     String uri, @Nullable String endpoint, String region, @Nullable AccessKeys keys) {
   public static final String S3_SCHEME = "s3://";
 
+  /** Returns the URI with the server, since the name of a bucket is unique only on one. */
+  public String formatAddress() {
+    return endpoint == null ? uri : uri + " at " + endpoint.replaceFirst("/+$", "");
+  }
+
   public ObjectStore openStore() {
     return uri.startsWith(S3_SCHEME) ? new S3Store(this) : new DirectoryStore(Path.of(uri));
   }

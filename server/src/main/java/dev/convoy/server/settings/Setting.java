@@ -32,6 +32,7 @@ public enum Setting {
   ALLOW_LARGE_ROWS("convoy.allow_large_rows", "off", Setting::normalizeBoolean),
   ALLOW_LONG_NAMES("convoy.allow_long_names", "off", Setting::normalizeBoolean),
   ALLOW_OUT_OF_RANGE_TIMES("convoy.allow_out_of_range_times", "off", Setting::normalizeBoolean),
+  RESTORE_MARKS_TABLES("convoy.restore_marks_tables", "off", Setting::normalizeBoolean),
   RESTORE_OWN_SETTINGS("convoy.restore_own_settings", "off", Setting::normalizeBoolean),
   RESTORE_MATERIALIZED_VIEWS("convoy.restore_materialized_views", "off", Setting::normalizeBoolean),
   SNAPSHOT_ID("convoy.snapshot_id", "0", Units.COUNT::normalize),

@@ -42,6 +42,7 @@ public final class Settings {
       Set.of(
           Setting.ALLOW_LARGE_CATALOG,
           Setting.ALLOW_LARGE_ROWS,
+          Setting.RESTORE_MARKS_TABLES,
           Setting.RESTORE_OWN_SETTINGS,
           Setting.REPLAN_ROW_COUNT,
           Setting.FALSE_DISTINCT_COUNT,

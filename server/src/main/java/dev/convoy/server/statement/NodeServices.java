@@ -18,6 +18,7 @@ import dev.convoy.server.activity.SubscriptionMonitor;
 import dev.convoy.server.activity.TemporaryTableCleaner;
 import dev.convoy.server.activity.Workload;
 import dev.convoy.server.security.AdministratorPassword;
+import dev.convoy.server.system.BackupCatalogReader;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.HeapShare;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -96,7 +97,9 @@ public record NodeServices(
                 cluster, transport, config.dataDirectory(), hasJoinedCluster));
     cluster
         .getBackups()
-        .setDefinitionLister(snapshot -> RepositoryRequests.listDefinitions(services, snapshot));
+        .setCatalogReader(
+            new BackupCatalogReader(
+                snapshot -> RepositoryRequests.listDefinitions(services, snapshot)));
     return services;
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.RestoreState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
@@ -138,9 +139,15 @@ public record SchemaWriter(StatementContext context) {
 
   /**
    * If {@code target} is a materialized view, raises 42809 unless its owner restores it, and marks
-   * it as populated.
+   * it as populated. A restore from a repository also marks its tables as incomplete here.
    */
   void prepareCopy(TableDescriptor target) {
+    if (context.settings().isEnabled(Setting.RESTORE_MARKS_TABLES)) {
+      context.authorizer().checkSuperuser("mark a table as incomplete");
+      context
+          .transaction()
+          .putEntry(CatalogMap.RESTORED_TABLES, target.tableId(), RestoreState.UNPREPARED_ID);
+    }
     if (!(context.getCatalog().findRelation(target.schema(), target.name()).orElse(null)
             instanceof RelationDescriptor.Table view)
         || view.materialization() == null) {

@@ -244,24 +244,36 @@ final class DefinitionLister {
   private void addOwnership(RelationDescriptor table, RelationDescriptor.Sequence sequence) {
     String tableName = qualifyName(table.schema(), table.name());
     String sequenceName = qualifyName(sequence.schema(), sequence.name());
-    String columnName =
-        quoteName(table.columnNames().get(table.columnIds().indexOf(sequence.getOwnerColumnId())));
+    int ordinal = table.columnIds().indexOf(sequence.getOwnerColumnId());
+    String columnName = quoteName(table.columnNames().get(ordinal));
     if (sequence.identity() == IdentityKind.NONE) {
       addDefinition(
           "serial",
           table,
           "ALTER SEQUENCE %s OWNED BY %s.%s".formatted(sequenceName, tableName, columnName));
     } else {
+      String options = SchemaFormatter.formatSequenceOptions(sequence.options());
+      // ADD GENERATED gives the sequence the type of the column.
+      boolean hasColumnType =
+          table instanceof RelationDescriptor.Table stored
+              && stored
+                  .descriptor()
+                  .getColumnTypes()
+                  .get(ordinal)
+                  .equals(sequence.options().type());
       addDefinition(
           "identity",
           table,
-          "ALTER TABLE %s ALTER %s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s); %s"
+          "ALTER TABLE %s ALTER %s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s%s; %s"
               .formatted(
                   tableName,
                   columnName,
                   sequence.identity().name().replace('_', ' '),
                   sequenceName,
-                  SchemaFormatter.formatSequenceOptions(sequence.options()),
+                  hasColumnType
+                      ? " " + options + ")"
+                      : "); ALTER SEQUENCE %s AS %s %s"
+                          .formatted(sequenceName, sequence.options().type(), options),
                   formatPosition(sequence)));
       addComments(sequence);
     }

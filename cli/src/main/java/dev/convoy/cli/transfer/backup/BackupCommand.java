@@ -114,7 +114,7 @@ public final class BackupCommand implements Callable<Integer> {
       if (isShared) {
         // The first connection has been idle, and its node may have restarted.
         try (Client releaser = Client.connectWithFixedSettings(connection, 0)) {
-          releaser.execute("SELECT convoy_release_snapshot(" + plan.snapshotId() + ")");
+          releaser.execute("SELECT pg_catalog.convoy_release_snapshot(" + plan.snapshotId() + ")");
         }
         Files.delete(directory.resolve(BackupManifest.PLAN_FILE_NAME));
       }
@@ -162,12 +162,8 @@ public final class BackupCommand implements Callable<Integer> {
    */
   private BackupManifest startPlan(Client client) throws IOException, SQLException {
     createEmptyDirectory();
-    boolean isSuperuser =
-        Sql.queryLong(
-                client.connection(),
-                "SELECT count(*) FROM pg_catalog.pg_roles WHERE rolname = current_user AND rolsuper")
-            > 0;
-    int snapshotId = isSuperuser ? ThreadLocalRandom.current().nextInt(1, 1_000_000_000) : 0;
+    int snapshotId =
+        client.isSuperuser() ? ThreadLocalRandom.current().nextInt(1, 1_000_000_000) : 0;
     return storePlan(new BackupManifest(snapshotId, UNKNOWN_VERSION, List.of(), List.of()));
   }
 
@@ -176,7 +172,7 @@ public final class BackupCommand implements Callable<Integer> {
       throws IOException, SQLException {
     if (snapshotId != 0) {
       client.execute(
-          "SELECT convoy_retain_snapshot(%1$d); SET convoy.snapshot_id = %1$d"
+          "SELECT pg_catalog.convoy_retain_snapshot(%1$d); SET convoy.snapshot_id = %1$d"
               .formatted(snapshotId));
       System.out.printf("The cluster retains snapshot %d for this backup.%n", snapshotId);
     } else {
@@ -254,7 +250,7 @@ public final class BackupCommand implements Callable<Integer> {
     try (Client client = Client.connectWithFixedSettings(connection, partIndex)) {
       // The call fails if the snapshot has expired, and otherwise extends its life.
       client.execute(
-          "SET convoy.snapshot_id = %1$d; SELECT convoy_retain_snapshot(%1$d)"
+          "SET convoy.snapshot_id = %1$d; SELECT pg_catalog.convoy_retain_snapshot(%1$d)"
               .formatted(plan.snapshotId()));
       if (readSnapshotVersion(client) != plan.snapshotVersion()) {
         throw new IOException(
@@ -278,20 +274,18 @@ public final class BackupCommand implements Callable<Integer> {
                 new FastGzipStream(Files.newOutputStream(BackupManifest.getTemporaryFile(file))),
                 digest),
             BUFFER_BYTES)) {
-      rowCount =
-          client.copyOut(
-              "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
-                  .formatted(
-                      formatSelectList(client, part.table()),
-                      TableLabel.qualifyName(part.table()),
-                      part.condition()),
-              output);
+      rowCount = client.copyOut(formatCopy(client, part.table(), part.condition()), output);
     } catch (SQLException failure) {
       throw new SQLException(
           "table " + part.table() + ": " + failure.getMessage(), failure.getSQLState(), failure);
     }
     DurableFiles.publishFile(BackupManifest.getTemporaryFile(file), file);
     return reportPart(part.withContent(rowCount, digest));
+  }
+
+  static String formatCopy(Client client, String table, String condition) throws SQLException {
+    return "COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
+        .formatted(formatSelectList(client, table), TableLabel.qualifyName(table), condition);
   }
 
   /**

@@ -1,336 +1,354 @@
 package dev.convoy.cli.transfer.backup;
 
+import static dev.convoy.cli.transfer.backup.RestoreSteps.CHECK_KIND;
+import static dev.convoy.cli.transfer.backup.RestoreSteps.DEFAULT_KIND;
+import static dev.convoy.cli.transfer.backup.RestoreSteps.DOMAIN_CHECK_KIND;
+import static dev.convoy.cli.transfer.backup.RestoreSteps.FORCED_SECURITY_KIND;
+import static dev.convoy.cli.transfer.backup.StatementRunner.INVALID_DEFINITION;
+import static dev.convoy.cli.transfer.backup.StatementRunner.findFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import dev.convoy.cli.migration.BackupMigration;
+import dev.convoy.cli.migration.SequenceUpgrade;
+import dev.convoy.cli.transfer.backup.RestoreProgress.EntryKind;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
-import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
 import dev.convoy.plan.catalog.SchemaNames;
-import dev.convoy.server.system.SchemaFormatter;
-import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.format.ObjectKeys;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
-/** Runs the definitions of a backup: all of them, or those of the tables in {@code tableNames}. */
+/** Runs the definitions of a backup: all of them, or those of some tables. */
 final class DefinitionRestorer {
   private static final int MAX_TRANSACTION_BYTES = 24 << 20;
-  private static final String CHECK_KIND = "check";
-  private static final String FORCED_SECURITY_KIND = "forced row security";
   private static final int MAX_REPORTED_LENGTH = 10_000;
   private static final Pattern CREATE_RELATION =
       Pattern.compile(
           "CREATE (?:TABLE|(?:MATERIALIZED )?VIEW) (?:(%1$s)\\.)?(%1$s)"
               .formatted(SqlText.QUOTED_NAME));
 
-  /** The limit of all definitions for a superuser, on nodes with enough memory. */
-  private static final int MAX_CATALOG_MEBIBYTES = 192;
+  private static final Pattern PRIMARY_KEY =
+      Pattern.compile(
+          ", (?:CONSTRAINT %1$s )?PRIMARY KEY \\((?:%1$s|, )++\\)".formatted(SqlText.QUOTED_NAME));
 
-  private static final Pattern CATALOG_LIMIT =
-      Pattern.compile("the definitions of all tables.* above the limit of (\\d+) MiB");
+  /** The errors for a missing relation, function or type. */
+  private static final Pattern OMITTED_OBJECT = Pattern.compile("42P01|42883|42704");
 
-  private static final Pattern OMITTED_VIEW = Pattern.compile(SqlState.UNDEFINED_TABLE.getCode());
   private static final Pattern MISSING_ROLE = Pattern.compile(SqlState.UNDEFINED_OBJECT.getCode());
-
-  /**
-   * The errors of a definition that the backed-up cluster stored, but that is invalid. They exclude
-   * a missing privilege, a name in use and every failure of the cluster.
-   */
-  private static final Pattern INVALID_DEFINITION =
-      Pattern.compile("42(?!501|P07)...|(?:0A|22|3F|54)...");
-
   private static final Pattern FAILED_CHECK =
-      Pattern.compile(INVALID_DEFINITION + "|" + SqlState.CHECK_VIOLATION.getCode());
+      Pattern.compile(INVALID_DEFINITION + "|42710|" + SqlState.CHECK_VIOLATION.getCode());
 
-  private final List<BackupManifest.Definition> definitions;
-  private final List<String> tableNames;
+  private final List<Definition> steps;
+
+  /** Empty if the whole backup is restored. */
+  private final Set<String> selectedLabels;
+
+  private final List<Definition> sharedObjects;
+  private final RestoreProgress progress;
+
+  /** The kinds of definition that would fail the loading of the rows. */
+  private final Set<String> kindsAfterRows;
+
   private final List<String> omissions = new ArrayList<>();
 
-  /** These objects of the cluster keep their owner, privileges and comment. */
+  /** The invalid steps with their errors. A later step may create what they need. */
+  private final Map<Definition, String> failedSteps = new LinkedHashMap<>();
+
+  /** These objects of the cluster keep their definition, owner, privileges and comment. */
   private final Set<String> reusedLabels = new HashSet<>();
 
-  DefinitionRestorer(List<BackupManifest.Definition> definitions, List<String> tableNames) {
-    this.definitions = definitions;
-    this.tableNames =
-        ImmutableLists.concatenate(
-            tableNames,
-            ImmutableLists.concatenate(
-                listUsedSequences(definitions, tableNames),
-                listUsedObjects(definitions, tableNames)));
-  }
+  private final Set<String> omittedViews = new HashSet<>();
+  private final Set<String> earlyChecks = new HashSet<>();
 
-  /** Returns the types and functions that the tables need, at any depth. */
-  private static List<String> listUsedObjects(
-      List<BackupManifest.Definition> definitions, List<String> tableNames) {
-    List<BackupManifest.Definition> users =
-        new ArrayList<>(
-            definitions.stream()
-                .filter(definition -> tableNames.contains(definition.table()))
-                .toList());
-    // An object precedes those that use it.
-    definitions.reversed().stream()
-        .filter(
-            object ->
-                object.isTypeOrFunction()
-                    && users.stream().anyMatch(user -> user.namesObject(object)))
-        .forEachOrdered(users::add);
-    return users.stream()
-        .filter(BackupManifest.Definition::isTypeOrFunction)
-        .map(BackupManifest.Definition::table)
-        .toList();
-  }
-
-  /** Returns whether the cluster has the object of {@code definition}, unchanged. */
-  private static boolean containsDefinition(Client client, BackupManifest.Definition definition)
-      throws SQLException {
-    return !client
-        .queryRows(
-            "SELECT 1 FROM convoy.definitions WHERE definition = "
-                + SchemaFormatter.quoteLiteral(definition.sql()))
-        .isEmpty();
-  }
-
-  private static List<String> listUsedSequences(
-      List<BackupManifest.Definition> definitions, List<String> tableNames) {
-    String tableSql =
-        definitions.stream()
-            .filter(definition -> tableNames.contains(definition.table()))
-            .map(BackupManifest.Definition::sql)
-            .collect(Collectors.joining());
-    return definitions.stream()
-        .filter(definition -> definition.kind().equals("sequence"))
-        .map(definition -> TableLabel.parse(definition.table()))
-        .filter(
-            label ->
-                tableSql.contains(
-                    SchemaFormatter.quoteLiteral(
-                        ObjectKeys.formatName(label.schema(), label.name()))))
-        .map(TableLabel::toString)
-        .toList();
+  DefinitionRestorer(RestoreSource source, List<String> tableNames, boolean isSuperuser) {
+    DefinitionSelector selector = new DefinitionSelector(source.definitions());
+    steps = RestoreSteps.listSteps(source.definitions());
+    selectedLabels = selector.selectLabels(tableNames);
+    sharedObjects = selector.listSharedObjects(selectedLabels);
+    progress = source.progressTable();
+    // COPY FROM evaluates the checks, and fails for a role that row security binds.
+    kindsAfterRows =
+        !source.isLogical()
+            ? Set.of()
+            : isSuperuser
+                ? Set.of(CHECK_KIND, DOMAIN_CHECK_KIND)
+                : Set.of(CHECK_KIND, DOMAIN_CHECK_KIND, FORCED_SECURITY_KIND);
   }
 
   /**
-   * Creates all remaining objects but the default settings, in one transaction unless they are too
-   * large for that. Call it in an open transaction, which it commits.
+   * Creates all remaining objects but the default settings. Call it in a transaction, which it
+   * renews only if they are too large for one. Returns false if an earlier run has created all.
    */
-  void createObjects(Client client, RestoreProgress progress) throws SQLException, IOException {
-    int index = progress.readNextDefinitionIndex(client);
-    if (index < definitions.size()) {
-      createObjects(client, progress, index);
+  boolean createObjects(Client client) throws SQLException, IOException {
+    Optional<Integer> nextIndex = progress.findNextStepIndex(client);
+    if (nextIndex.isEmpty()) {
+      for (Definition object : sharedObjects) {
+        if (SharedObjects.tryReuse(client, object)) {
+          progress.insertEntry(client, EntryKind.REUSED_OBJECT, object.table());
+        }
+      }
     }
-    client.execute("COMMIT");
-  }
-
-  private void createObjects(Client client, RestoreProgress progress, int firstIndex)
-      throws SQLException, IOException {
+    reusedLabels.addAll(progress.readEntries(client, EntryKind.REUSED_OBJECT));
+    earlyChecks.addAll(progress.readEntries(client, EntryKind.EARLY_CHECK));
+    omittedViews.addAll(progress.readEntries(client, EntryKind.OMITTED_VIEW));
+    if (nextIndex.equals(Optional.of(steps.size()))) {
+      return false;
+    }
     DefaultPrivileges defaults = new DefaultPrivileges(client, progress.tableName() + "_probe");
     defaults.resetPrivileges(SchemaNames.PUBLIC, progress.tableName());
     long byteCount = 0;
-    for (int index = firstIndex; index < definitions.size(); index++) {
-      long definitionBytes = estimateLoggedBytes(definitions.get(index));
-      if (byteCount > 0 && byteCount + definitionBytes > MAX_TRANSACTION_BYTES) {
-        progress.recordDefinitions(client, index, omissions);
+    for (int index = nextIndex.orElse(0); index < steps.size(); index++) {
+      Definition step = steps.get(index);
+      long stepBytes = estimateLoggedBytes(step);
+      if (byteCount > 0 && byteCount + stepBytes > MAX_TRANSACTION_BYTES) {
+        recordProgress(client, index, defaults);
         client.execute("COMMIT; BEGIN");
-        omissions.clear();
         byteCount = 0;
       }
-      createObject(client, definitions.get(index), defaults);
-      byteCount += definitionBytes;
-    }
-    progress.recordDefinitions(client, definitions.size(), omissions);
-  }
-
-  private void createObject(
-      Client client, BackupManifest.Definition definition, DefaultPrivileges defaults)
-      throws SQLException, IOException {
-    if (definition.kind().equals("schema")) {
-      createSchema(client, definition.table());
-      return;
-    }
-    if (tableNames.isEmpty()
-        ? definition.isDefaultSettings()
-        : !tableNames.contains(definition.table())) {
-      return;
-    }
-
-    if (!tableNames.isEmpty()
-        && isShared(definition)
-        && SharedObjects.isReusable(client, definition)) {
-      reusedLabels.add(definition.table());
-    }
-    if (reusedLabels.contains(definition.table())) {
-      return;
-    }
-    Matcher relation = CREATE_RELATION.matcher(definition.sql());
-    if (definition.isPrivileges() && tableNames.isEmpty()) {
-      var _ = tryStatement(client, String.join("; ", listStatements(definition)), OMITTED_VIEW);
-    } else if (definition.isPrivileges()) {
-      List<List<String>> roles = client.queryRows("SELECT rolname FROM pg_catalog.pg_roles");
-      for (String statement :
-          GrantMerger.mergeGrants(definition.sql(), name -> roles.contains(List.of(name)))) {
-        var _ = tryStatement(client, statement, MISSING_ROLE);
+      if (RestoreSteps.getPhase(step) == RestoreSteps.Phase.RULES) {
+        resolveFailedSteps(client, defaults);
       }
-    } else if (definition.kind().equals(BackupManifest.Definition.OMISSION_KIND)) {
-      omissions.add(definition.sql());
+      if (isSelected(step) && !step.isDefaultSettings() && !isAddedAfterRows(client, step)) {
+        runStep(client, step, defaults);
+      }
+      byteCount += stepBytes;
+    }
+    recordProgress(client, steps.size(), defaults);
+    return true;
+  }
 
-    } else if (List.of("index", "comment", "policy").contains(definition.kind())) {
-      var _ = tryStatement(client, definition.sql(), INVALID_DEFINITION);
-    } else if (definition.kind().equals(BackupManifest.Definition.REFRESH_KIND)) {
-      // Marks the view as populated, so that the concurrent loads of its parts change no
-      // definition.
-      var _ =
-          client.copyIn(
-              "COPY " + TableLabel.qualifyName(definition.table()) + " FROM STDIN", _ -> {});
-    } else if (List.of(CHECK_KIND, FORCED_SECURITY_KIND).contains(definition.kind())) {
+  /** A load skips a domain check that calls an invalid function, but a validation would fail. */
+  private boolean isAddedAfterRows(Client client, Definition step) throws SQLException {
+    if (!kindsAfterRows.contains(step.kind()) || !step.kind().equals(DOMAIN_CHECK_KIND)) {
+      return kindsAfterRows.contains(step.kind());
+    }
+    client.execute("SAVEPOINT before_probe; SET check_function_bodies = on");
+    boolean isValid =
+        client
+            .tryExecute(
+                "%s; SELECT NULL::%s WHERE false"
+                    .formatted(step.sql(), TableLabel.qualifyName(step.table())))
+            .isEmpty();
+    client.execute("ROLLBACK TO before_probe; RELEASE before_probe");
+    if (!isValid) {
+      progress.insertEntry(client, EntryKind.EARLY_CHECK, step.sql());
+      earlyChecks.add(step.sql());
+    }
+    return isValid;
+  }
+
+  /** Returns whether {@code label} is a view that is left out, and so takes no rows. */
+  boolean isOmitted(String label) {
+    return omittedViews.contains(label);
+  }
+
+  private void recordProgress(Client client, int nextIndex, DefaultPrivileges defaults)
+      throws SQLException, IOException {
+    resolveFailedSteps(client, defaults);
+    progress.insertEntry(client, EntryKind.NEXT_STEP, Integer.toString(nextIndex));
+    for (String omission : omissions) {
+      progress.insertEntry(client, EntryKind.OMISSION, omission);
+    }
+    omissions.clear();
+  }
+
+  private boolean isSelected(Definition step) {
+    if (step.kind().equals("schema") && !selectedLabels.isEmpty()) {
+      return selectedLabels.stream()
+          .anyMatch(label -> TableLabel.parse(label).schema().equals(step.table()));
+    }
+    return selectedLabels.isEmpty()
+        || (selectedLabels.contains(step.table()) && !reusedLabels.contains(step.table()));
+  }
+
+  /** Repeats the failed steps while one of them succeeds, and leaves out the others. */
+  private void resolveFailedSteps(Client client, DefaultPrivileges defaults)
+      throws SQLException, IOException {
+    for (int count = Integer.MAX_VALUE; failedSteps.size() < count; ) {
+      count = failedSteps.size();
+      for (Definition step : List.copyOf(failedSteps.keySet())) {
+        failedSteps.remove(step);
+        runStep(client, step, defaults);
+      }
+    }
+    for (Map.Entry<Definition, String> failure : failedSteps.entrySet()) {
+      Definition step = failure.getKey();
+      addOmission(step.sql(), failure.getValue());
+      if (CREATE_RELATION.matcher(step.sql()).lookingAt() && omittedViews.add(step.table())) {
+        progress.insertEntry(client, EntryKind.OMITTED_VIEW, step.table());
+      }
+    }
+    failedSteps.clear();
+  }
+
+  private void runStep(Client client, Definition step, DefaultPrivileges defaults)
+      throws SQLException, IOException {
+    Matcher relation = CREATE_RELATION.matcher(step.sql());
+    if (relation.lookingAt()) {
+      if (tryCreateRelation(client, step)) {
+        defaults.resetPrivileges(
+            Objects.requireNonNullElse(relation.group(1), SchemaNames.PUBLIC), relation.group(2));
+      }
       return;
-    } else if (!relation.lookingAt()) {
-      client.execute(String.join("; ", listStatements(definition)));
-    } else if (definition.kind().equals("table")) {
-      createTable(client, definition);
-      resetPrivileges(relation, defaults);
-    } else if (!tableNames.isEmpty()) {
-      // If a selected materialized view were left out, its rows could reach a relation of the same
-      // name.
-      client.execute(definition.sql());
-      resetPrivileges(relation, defaults);
-    } else if (tryStatement(client, definition.sql(), INVALID_DEFINITION)) {
-      resetPrivileges(relation, defaults);
+    }
+    switch (step.kind()) {
+      case "schema" -> client.createMissingSchema(step.table());
+      case "privileges" -> grantPrivileges(client, step);
+      case Definition.OMISSION_KIND -> omissions.add(step.sql());
+      case CHECK_KIND -> addCheck(client, step);
+      case "policy" -> runOptionalStatement(client, step.sql(), FAILED_CHECK);
+      case Definition.REFRESH_KIND -> {
+        // Marks the view as populated, so that the concurrent loads of its parts change no
+        // definition.
+        if (!isOmitted(step.table())) {
+          var _ =
+              client.copyIn(
+                  "COPY " + TableLabel.qualifyName(step.table()) + " FROM STDIN", _ -> {});
+        }
+      }
+      case "identity" -> {
+        if (findFailure(client, step.sql(), INVALID_DEFINITION).isPresent()) {
+          var _ = tryStep(client, step.withSql(SequenceUpgrade.widenIdentity(step.sql())));
+        }
+      }
+      case "type",
+          "domain",
+          "function",
+          "sequence",
+          "serial",
+          "index",
+          "comment",
+          DEFAULT_KIND,
+          DOMAIN_CHECK_KIND -> {
+        var _ = tryStep(client, step);
+      }
+      default -> client.execute(String.join("; ", listStatements(step)));
     }
   }
 
-  /** A sequence that a restored table owns is part of that table. */
-  private boolean isShared(BackupManifest.Definition object) {
-    if (!object.kind().equals("sequence")) {
-      return object.isTypeOrFunction();
+  private boolean tryCreateRelation(Client client, Definition step) throws SQLException {
+    if (step.kind().equals("table")) {
+      createTable(client, step);
+    } else if (selectedLabels.isEmpty()) {
+      return tryStep(client, step);
+    } else {
+      client.execute(step.sql());
     }
-    TableLabel label = TableLabel.parse(object.table());
-    String prefix =
-        "ALTER SEQUENCE " + SchemaFormatter.qualifyName(label.schema(), label.name()) + " ";
-    return listSelected("serial").stream()
-        .noneMatch(ownership -> ownership.sql().startsWith(prefix));
+    return true;
   }
 
-  private static void resetPrivileges(Matcher relation, DefaultPrivileges defaults)
-      throws SQLException {
-    defaults.resetPrivileges(
-        Objects.requireNonNullElse(relation.group(1), SchemaNames.PUBLIC), relation.group(2));
+  /** Separates the defaults if one is invalid, and leaves out an invalid primary key. */
+  private void createTable(Client client, Definition table) throws SQLException {
+    if (findStepFailure(client, table).isPresent()) {
+      List<String> statements = BackupMigration.separateDefaults(table.sql(), table.table());
+      String creation = statements.getFirst();
+      Optional<String> failure = findFailure(client, creation, INVALID_DEFINITION);
+      if (failure.isPresent()) {
+        // Earlier releases accepted a key on a column of type json.
+        client.execute(PRIMARY_KEY.matcher(creation).replaceFirst(""));
+        addOmission("the primary key of " + table.table(), failure.get());
+      }
+      for (String alteration : statements.subList(1, statements.size())) {
+        var _ = tryStep(client, new Definition(DEFAULT_KIND, table.table(), alteration));
+      }
+    }
   }
 
-  private void createSchema(Client client, String schema) throws SQLException {
-    if (tableNames.isEmpty()
-        || tableNames.stream().anyMatch(table -> TableLabel.parse(table).schema().equals(schema))) {
-      client.createMissingSchema(schema);
+  private boolean tryStep(Client client, Definition step) throws SQLException {
+    Optional<String> failure = findStepFailure(client, step);
+    failure.ifPresent(message -> failedSteps.put(step, message));
+    return failure.isEmpty();
+  }
+
+  /** The call of a missing function could bind to another overload. */
+  private Optional<String> findStepFailure(Client client, Definition step) throws SQLException {
+    for (Definition failed : failedSteps.keySet()) {
+      if (failed.kind().equals("function")
+          && !step.kind().equals("function")
+          && step.namesObject(failed)) {
+        return Optional.of("the function " + failed.table() + " is left out");
+      }
+    }
+    return findFailure(client, step.sql(), INVALID_DEFINITION);
+  }
+
+  private void grantPrivileges(Client client, Definition step) throws SQLException {
+    if (selectedLabels.isEmpty()) {
+      runOptionalStatement(client, String.join("; ", listStatements(step)), OMITTED_OBJECT);
+      return;
+    }
+    List<List<String>> roles = client.queryRows("SELECT rolname FROM pg_catalog.pg_roles");
+    for (String statement :
+        GrantMerger.mergeGrants(step.sql(), name -> roles.contains(List.of(name)))) {
+      runOptionalStatement(client, statement, MISSING_ROLE);
+    }
+  }
+
+  /** A domain keeps a check that a stored value fails, for the values that are written later. */
+  private void addCheck(Client client, Definition check) throws SQLException {
+    Optional<String> failure = findFailure(client, check.sql(), FAILED_CHECK);
+    if (failure.isPresent()) {
+      boolean isAdded =
+          check.kind().equals(DOMAIN_CHECK_KIND)
+              && findFailure(client, check.sql() + " NOT VALID", FAILED_CHECK).isEmpty();
+      addOmission((isAdded ? "the validation of " : "") + check.sql(), failure.get());
     }
   }
 
   /**
-   * Call it in a transaction, once all rows are loaded. Returns a description of each check that
-   * fails.
+   * Call it in a transaction, once all rows are loaded. Returns a description of each definition
+   * that it leaves out. The default settings are last, since they would bind the restore.
    */
-  List<String> addChecks(Client client) throws SQLException {
-    omissions.clear();
-    for (BackupManifest.Definition definition : listSelected(CHECK_KIND)) {
-      if (!tableNames.isEmpty()
-          && definition.sql().startsWith("ALTER DOMAIN")
-          && containsDefinition(client, definition)) {
-        continue;
+  List<String> completeObjects(Client client) throws SQLException {
+    for (Definition step : steps) {
+      if (kindsAfterRows.contains(step.kind())
+          && isSelected(step)
+          && !earlyChecks.contains(step.sql())) {
+        if (step.kind().equals(FORCED_SECURITY_KIND)) {
+          client.execute(step.sql());
+        } else {
+          addCheck(client, step);
+        }
       }
-      var _ = tryStatement(client, definition.sql(), FAILED_CHECK);
+    }
+    for (Definition step : steps) {
+      if (step.isDefaultSettings() && isSelected(step)) {
+        client.execute(step.sql());
+      }
     }
     return List.copyOf(omissions);
   }
 
-  /** Call it once all rows are loaded: COPY FROM fails for a role that row security binds. */
-  void forceRowSecurity(Client client) throws SQLException {
-    for (BackupManifest.Definition definition : listSelected(FORCED_SECURITY_KIND)) {
-      client.execute(definition.sql());
-    }
-  }
-
-  private List<BackupManifest.Definition> listSelected(String kind) {
-    return definitions.stream()
-        .filter(
-            definition ->
-                definition.kind().equals(kind)
-                    && (tableNames.isEmpty() || tableNames.contains(definition.table())))
-        .toList();
-  }
-
-  private static List<String> listStatements(BackupManifest.Definition definition) {
+  private static List<String> listStatements(Definition definition) {
     return definition.isPrivileges() || definition.kind().equals("configuration")
         ? GrantMerger.mergeGrants(definition.sql(), _ -> true)
         : List.of(definition.sql());
   }
 
   /** Each statement logs the whole object. */
-  private static long estimateLoggedBytes(BackupManifest.Definition definition) {
+  private static long estimateLoggedBytes(Definition definition) {
     return (long) listStatements(definition).size() * definition.sql().getBytes(UTF_8).length;
   }
 
-  /** Leaves out each default that this release refuses. */
-  private void createTable(Client client, BackupManifest.Definition table) throws SQLException {
-    if (findFailure(client, table.sql(), INVALID_DEFINITION).isPresent()) {
-      List<String> statements = BackupMigration.separateDefaults(table.sql(), table.table());
-      client.execute(statements.getFirst());
-      for (String alteration : statements.subList(1, statements.size())) {
-        var _ = tryStatement(client, alteration, INVALID_DEFINITION);
-      }
-    }
-  }
-
-  /** Call this last: the settings would also bind the connections of the restore. */
-  void applyDefaultSettings(Client client) throws SQLException {
-    for (BackupManifest.Definition definition : definitions) {
-      if (tableNames.isEmpty() && definition.isDefaultSettings()) {
-        client.execute(definition.sql());
-      }
-    }
-  }
-
-  /** Records an omission and returns false if {@code sql} fails with {@code toleratedStates}. */
-  private boolean tryStatement(Client client, String sql, Pattern toleratedStates)
+  private void runOptionalStatement(Client client, String sql, Pattern toleratedStates)
       throws SQLException {
-    Optional<String> failure = findFailure(client, sql, toleratedStates);
-    failure.ifPresent(
-        message ->
-            omissions.add(Ascii.truncate(sql, MAX_REPORTED_LENGTH, "...") + " (" + message + ")"));
-    return failure.isEmpty();
+    findFailure(client, sql, toleratedStates).ifPresent(message -> addOmission(sql, message));
   }
 
-  private static Optional<String> findFailure(Client client, String sql, Pattern toleratedStates)
-      throws SQLException {
-    client.execute("SAVEPOINT before_statement");
-    try {
-      client.execute(sql);
-    } catch (SQLException failure) {
-      Matcher limit = CATALOG_LIMIT.matcher(String.valueOf(failure.getMessage()));
-      if (limit.find() && Integer.parseInt(limit.group(1)) < MAX_CATALOG_MEBIBYTES) {
-        throw new SQLException(
-            "the backup's definitions exceed the limit of %s MiB; restore them as a superuser, on nodes with more --memory"
-                .formatted(limit.group(1)),
-            failure.getSQLState(),
-            failure);
-      }
-      if (!toleratedStates.matcher(String.valueOf(failure.getSQLState())).matches()) {
-        throw failure;
-      }
-      client.execute("ROLLBACK TO before_statement; RELEASE before_statement");
-      return Optional.of(String.valueOf(failure.getMessage()).replaceAll("\\R *", "; "));
-    }
-    client.execute("RELEASE before_statement");
-    return Optional.empty();
+  private void addOmission(String sql, String reason) {
+    omissions.add(Ascii.truncate(sql, MAX_REPORTED_LENGTH, "...") + " (" + reason + ")");
   }
 }

@@ -66,7 +66,7 @@ final class RepositoryBackup {
 
   private RepositoryRequest createRequest() {
     if ("off".equalsIgnoreCase(interval)) {
-      return new RepositoryRequest.EndSchedule(repository.getLocation().uri());
+      return new RepositoryRequest.EndSchedule(repository.getLocation().formatAddress());
     }
     Long intervalMillis =
         interval == null ? null : DurationParser.parseDuration("--every", interval).toMillis();

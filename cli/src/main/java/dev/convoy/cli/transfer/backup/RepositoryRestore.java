@@ -1,6 +1,7 @@
 package dev.convoy.cli.transfer.backup;
 
 import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.cli.migration.BackupMigration;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ProgressBar;
 import dev.convoy.cli.transfer.client.TableLabel;
@@ -87,14 +88,7 @@ final class RepositoryRestore {
               .filter(table -> tableNames.isEmpty() || tableNames.contains(formatLabel(table)))
               .toList();
       long totalBytes = measureBytes(repository, backup, tables);
-      RepositoryRequest.Restore request =
-          new RepositoryRequest.Restore(
-              location,
-              backup.number(),
-              tables.stream()
-                  .map(table -> table.descriptor().tableId())
-                  .collect(Collectors.toSet()),
-              progressPrefix + backup.number());
+      String progressTable = progressPrefix + backup.number();
       System.out.printf(
           "%s backup %d of %s.%n",
           resumedNumber.isPresent() ? "Resuming the restore of" : "Restoring",
@@ -102,12 +96,30 @@ final class RepositoryRestore {
           backup.getTime());
       return new RestoreSource(
           backup.version(),
-          definitions,
+          // A new repository under the same URI repeats the numbers.
+          "%x_%d_%d".formatted(backup.clusterId(), backup.version(), backup.timeMillis()),
+          /* isLogical= */ false,
+          BackupMigration.upgradeDefinitions(definitions),
           catalog.tables().stream().map(RepositoryRestore::formatLabel).toList(),
-          new RestoreProgress(request.progressTable()),
+          new RestoreProgress(progressTable),
           resumedNumber.isPresent(),
-          () -> loadRows(connection, request, totalBytes));
+          labels ->
+              loadRows(
+                  connection,
+                  new RepositoryRequest.Restore(
+                      location,
+                      backup.number(),
+                      selectTableIds(tables, Set.copyOf(labels)),
+                      progressTable),
+                  totalBytes));
     }
+  }
+
+  private static Set<Long> selectTableIds(List<BackupCatalog.Table> tables, Set<String> labels) {
+    return tables.stream()
+        .filter(table -> labels.contains(formatLabel(table)))
+        .map(table -> table.descriptor().tableId())
+        .collect(Collectors.toSet());
   }
 
   private static Instant parseTime(String text) {
@@ -124,9 +136,7 @@ final class RepositoryRestore {
   private static Optional<Long> findInterruptedNumber(
       ConnectionOptions connection, String progressPrefix) throws SQLException {
     try (Client client = Client.connectWithFixedSettings(connection, 0)) {
-      if (client
-          .queryRows("SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = current_user AND rolsuper")
-          .isEmpty()) {
+      if (!client.isSuperuser()) {
         throw new SQLException(
             "permission denied: only a superuser may use a backup repository",
             SqlState.INSUFFICIENT_PRIVILEGE.getCode());

@@ -1,24 +1,19 @@
 package dev.convoy.cli.transfer.backup;
 
 import dev.convoy.bench.client.ConnectionOptions;
-import dev.convoy.cli.migration.BackupMigration;
+import dev.convoy.cli.transfer.backup.RestoreProgress.EntryKind;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
 import dev.convoy.cli.transfer.client.TableLabel;
-import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.cluster.access.Role;
+import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -30,8 +25,6 @@ import picocli.CommandLine.Option;
     description =
         "Load a backup, or some of its tables, into a cluster of any size that has none of these objects.")
 public final class RestoreCommand implements Callable<Integer> {
-
-  private static final int BUFFER_BYTES = 1 << 16;
 
   @Option(
       names = "--directory",
@@ -64,7 +57,12 @@ public final class RestoreCommand implements Callable<Integer> {
     RestoreSource source =
         repository.isSelected(!directory.toString().isEmpty())
             ? repository.openSource(connection, tableNames)
-            : openDirectory();
+            : new LogicalRestore(
+                    directory,
+                    tableNames,
+                    isResumed,
+                    new ParallelLoader(this::openClient, Math.max(1, jobCount)))
+                .openSource();
     for (String name : tableNames) {
       if (!source.tableLabels().contains(name)) {
         throw new IllegalArgumentException(
@@ -74,34 +72,12 @@ public final class RestoreCommand implements Callable<Integer> {
     return restoreSource(source);
   }
 
-  private RestoreSource openDirectory() throws IOException {
-    BackupManifest manifest = loadManifest();
-    RestoreProgress progressTable =
-        new RestoreProgress(
-            "convoy_restore_%d_%x"
-                .formatted(
-                    manifest.snapshotVersion(),
-                    Set.copyOf(tableNames).hashCode() ^ manifest.snapshotId()));
-    List<ParallelLoader.Load> loads = new ArrayList<>();
-    for (BackupManifest.Part part : manifest.parts()) {
-      if (tableNames.isEmpty() || tableNames.contains(part.table())) {
-        loads.add(createLoad(part, progressTable));
-      }
-    }
-    return new RestoreSource(
-        manifest.snapshotVersion(),
-        manifest.definitions(),
-        manifest.parts().stream().map(BackupManifest.Part::table).distinct().toList(),
-        progressTable,
-        isResumed,
-        () -> {
-          loadRemainingParts(this::openClient, loads, progressTable);
-          return List.of();
-        });
-  }
-
   private Client openClient(int hostIndex) throws SQLException {
     Client client = Client.connectWithFixedSettings(connection, hostIndex);
+    if (client.isSuperuser()) {
+      // A backup names no owner for the objects of the administrator.
+      client.execute("SET ROLE " + SchemaFormatter.quoteName(Role.ADMINISTRATOR.name()));
+    }
     client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
     client.changeSettingIfAllowed("convoy.allow_large_rows = on");
     client.execute("SET convoy.restore_materialized_views = on; SET check_function_bodies = off");
@@ -112,29 +88,19 @@ public final class RestoreCommand implements Callable<Integer> {
   private int restoreSource(RestoreSource source)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     RestoreProgress progressTable = source.progressTable();
-    DefinitionRestorer definitions = new DefinitionRestorer(source.definitions(), tableNames);
+    DefinitionRestorer definitions;
+    List<String> labels;
     try (Client client = openClient(0)) {
-      boolean isInterrupted = progressTable.hasTable(client);
-      if (isInterrupted != source.isResumed()) {
-        throw new IOException(
-            source.isResumed()
-                ? "the cluster has no interrupted restore of this backup and these tables"
-                : "a restore of this backup was interrupted; continue it with --resume");
-      }
-      client.execute("BEGIN");
-      if (!source.isResumed()) {
-        progressTable.createTable(client);
-      }
-      definitions.createObjects(client, progressTable);
+      definitions = new DefinitionRestorer(source, tableNames, client.isSuperuser());
+      labels = createTables(client, source, definitions);
     }
-    List<String> omissions = new ArrayList<>(source.rowLoader().loadRows());
+    List<String> omissions = new ArrayList<>(loadRows(source, labels));
     try (Client client = openClient(0)) {
-      omissions.addAll(progressTable.readOmissions(client));
-      client.execute("BEGIN; DROP TABLE " + progressTable.tableName());
-      omissions.addAll(definitions.addChecks(client));
-      definitions.forceRowSecurity(client);
+      omissions.addAll(progressTable.readEntries(client, EntryKind.OMISSION));
+      client.execute("BEGIN");
+      progressTable.dropTable(client);
+      omissions.addAll(definitions.completeObjects(client));
       omissions.forEach(omission -> System.out.println("left out: " + omission));
-      definitions.applyDefaultSettings(client);
       client.execute("COMMIT");
     }
     if (omissions.isEmpty()) {
@@ -147,80 +113,76 @@ public final class RestoreCommand implements Callable<Integer> {
     return ParallelLoader.INCOMPLETE_EXIT_STATUS;
   }
 
+  /** Creates the objects unless they exist, and returns the labels of the tables to load. */
+  private List<String> createTables(
+      Client client, RestoreSource source, DefinitionRestorer definitions)
+      throws SQLException, IOException {
+    RestoreProgress progressTable = source.progressTable();
+    if (progressTable.hasTable(client) != source.isResumed()) {
+      throw new IOException(
+          source.isResumed()
+              ? "the cluster has no interrupted restore of this backup and these tables"
+              : "a restore of this backup was interrupted; continue it with --resume");
+    }
+    client.execute("BEGIN");
+    if (source.isResumed()) {
+      progressTable.requireBackup(client, source.identity());
+    } else {
+      progressTable.createTable(client, source.identity());
+    }
+    boolean hasCreatedObjects = definitions.createObjects(client);
+    List<String> labels =
+        source.tableLabels().stream()
+            .filter(label -> tableNames.isEmpty() || tableNames.contains(label))
+            .filter(label -> !definitions.isOmitted(label))
+            .toList();
+    if (hasCreatedObjects) {
+      progressTable.recordTables(client, labels);
+      if (!source.isLogical()) {
+        markTables(client, labels);
+      }
+    } else {
+      progressTable.requireUnchangedTables(client, labels);
+    }
+    client.execute("COMMIT");
+    return labels;
+  }
+
+  /** Makes the tables refuse statements from the commit that creates them on. */
+  private static void markTables(Client client, List<String> labels)
+      throws SQLException, IOException {
+    // A node of release 0.3.0 lacks the setting, and marks the tables when it starts to load them.
+    if (StatementRunner.findFailure(
+            client, "SET convoy.restore_marks_tables = on", StatementRunner.INVALID_DEFINITION)
+        .isEmpty()) {
+      for (String label : labels) {
+        var _ = client.copyIn("COPY " + TableLabel.qualifyName(label) + " FROM STDIN", _ -> {});
+      }
+    }
+  }
+
   /** Leaves out each index that cannot hold a restored row. */
-  private void loadRemainingParts(
-      ParallelLoader.Connector connector,
-      List<ParallelLoader.Load> loads,
-      RestoreProgress progressTable)
+  private List<String> loadRows(RestoreSource source, List<String> labels)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     while (true) {
-      Set<String> loadedLabels;
-      try (Client client = connector.openClient(0)) {
-        loadedLabels = progressTable.readLoadedLabels(client);
-      }
       try {
-        new ParallelLoader(connector, Math.max(1, jobCount))
-            .runLoads(loads.stream().filter(load -> !loadedLabels.contains(load.label())).toList());
-        return;
-      } catch (IOException failure) {
-        BackupMigration.InvalidIndex index =
-            BackupMigration.findInvalidIndex(failure).orElseThrow(() -> failure);
-        try (Client client = connector.openClient(0)) {
-          client.execute("BEGIN; DROP INDEX " + TableLabel.qualifyName(index.name()));
-          progressTable.recordOmission(
-              client, "the index %s (%s)".formatted(index.name(), index.reason()));
+        return source.rowLoader().loadRows(labels);
+      } catch (IOException | SQLException failure) {
+        InvalidIndex index = InvalidIndex.findIn(failure, source.definitions()).orElse(null);
+        if (index == null) {
+          throw failure;
+        }
+        try (Client client = openClient(0)) {
+          client.execute("BEGIN; DROP INDEX " + TableLabel.qualifyName(index.label().toString()));
+          source
+              .progressTable()
+              .insertEntry(
+                  client,
+                  EntryKind.OMISSION,
+                  "the index %s (%s)".formatted(index.label(), index.reason()));
           client.execute("COMMIT");
         }
       }
     }
-  }
-
-  private BackupManifest loadManifest() throws IOException {
-    Path file = directory.resolve(BackupManifest.FILE_NAME);
-    if (!Files.exists(file)) {
-      throw new IOException(
-          directory + " is not a complete backup: " + BackupManifest.FILE_NAME + " is missing");
-    }
-    return BackupMigration.loadManifest(file);
-  }
-
-  private ParallelLoader.Load createLoad(BackupManifest.Part part, RestoreProgress progressTable)
-      throws IOException {
-    Path file = directory.resolve(part.fileName());
-    String label = part.table() + " (" + part.fileName() + ")";
-    return new ParallelLoader.Load(
-        label,
-        part.table(),
-        Files.size(file),
-        (client, progress) -> {
-          client.execute("BEGIN");
-          progressTable.recordPart(client, label);
-          MessageDigest digest = BackupManifest.Part.createDigest();
-          long rowCount =
-              client.copyIn(
-                  "COPY " + TableLabel.qualifyName(part.table()) + " FROM STDIN",
-                  output -> {
-                    try (InputStream input =
-                        new GZIPInputStream(
-                            progress.trackInput(Files.newInputStream(file)), BUFFER_BYTES)) {
-                      long replacedCount =
-                          BackupMigration.copyReplacingZeros(
-                              new DigestInputStream(input, digest), output);
-                      if (replacedCount > 0) {
-                        progress.printLine(
-                            label + ": " + replacedCount + " zero bytes in text became U+FFFD");
-                      }
-                    }
-                  });
-          if (rowCount != part.rowCount()) {
-            throw new IOException(
-                "the file has %d rows, but the backup had %d".formatted(rowCount, part.rowCount()));
-          }
-          if (!part.checksum().isEmpty() && !part.equals(part.withContent(rowCount, digest))) {
-            throw new IOException(
-                "the file's checksum is not that in the manifest; it belongs to another backup, or was changed");
-          }
-          return rowCount;
-        });
   }
 }

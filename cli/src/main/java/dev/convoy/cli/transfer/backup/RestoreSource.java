@@ -9,11 +9,15 @@ import java.util.concurrent.ExecutionException;
 /**
  * A backup that is ready to be restored.
  *
+ * @param identity differs from that of every other backup with the same progress table
+ * @param isLogical whether the rows are loaded by COPY
  * @param tableLabels those that --table may name
  * @param isResumed whether the cluster must already have the progress table
  */
 record RestoreSource(
     long version,
+    String identity,
+    boolean isLogical,
     List<BackupManifest.Definition> definitions,
     List<String> tableLabels,
     RestoreProgress progressTable,
@@ -22,7 +26,7 @@ record RestoreSource(
   /** Loads the remaining rows, once the objects exist. */
   interface RowLoader {
     /** Returns what it has left out, unless the progress table has that. */
-    List<String> loadRows()
+    List<String> loadRows(List<String> tableLabels)
         throws IOException, SQLException, ExecutionException, InterruptedException;
   }
 }

@@ -2,8 +2,10 @@ package dev.convoy.cli.transfer.backup;
 
 import com.google.common.collect.Streams;
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.SequenceAdvancer;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.system.SchemaFormatter;
@@ -13,6 +15,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,7 +31,7 @@ final class SharedObjects {
   /**
    * Returns false if the cluster lacks the object, and raises 42710 if it has an incompatible one.
    */
-  static boolean isReusable(Client client, BackupManifest.Definition stored) throws SQLException {
+  static boolean tryReuse(Client client, BackupManifest.Definition stored) throws SQLException {
     TableLabel label = TableLabel.parse(stored.table());
     List<List<String>> rows =
         client.queryRows(
@@ -42,6 +45,11 @@ final class SharedObjects {
           "%s %s exists, but is incompatible with that of the backup; rename it, or move it to another schema. The backup has: %s"
               .formatted(stored.kind(), label, stored.sql()),
           SqlState.DUPLICATE_OBJECT.getCode());
+    }
+    if (!rows.isEmpty() && stored.kind().equals("sequence")) {
+      // The values that the nodes have cached may be those of restored rows.
+      new SequenceAdvancer(client)
+          .advanceSequence(TableLabel.qualifyName(stored.table()), parsePosition(stored.sql()));
     }
     return !rows.isEmpty();
   }
@@ -76,11 +84,13 @@ final class SharedObjects {
         || !current.group("sign").equals(stored.group("sign"))) {
       return false;
     }
-    int order =
-        Long.compare(Long.parseLong(current.group("value")), Long.parseLong(stored.group("value")));
-    return order == 0
-        ? Boolean.parseBoolean(current.group("called"))
-            || !Boolean.parseBoolean(stored.group("called"))
-        : (order > 0) == stored.group("sign").isEmpty();
+    return SequenceAdvancer.hasReached(
+        parsePosition(currentSql), parsePosition(storedSql), stored.group("sign").isEmpty());
+  }
+
+  private static SequencePosition parsePosition(String sql) {
+    MatchResult position = SEQUENCE_POSITION.matcher(sql).results().findFirst().orElseThrow();
+    return new SequencePosition(
+        Long.parseLong(position.group("value")), Boolean.parseBoolean(position.group("called")));
   }
 }

@@ -161,11 +161,25 @@ public record Client(Connection connection) implements AutoCloseable {
 
   /** Needs no privilege if {@code schema} exists. */
   public void createMissingSchema(String schema) throws SQLException {
-    if (queryRows(
-            "SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = "
-                + SchemaFormatter.quoteLiteral(schema))
-        .isEmpty()) {
+    if (!hasSchema(schema)) {
       execute("CREATE SCHEMA " + SchemaFormatter.quoteName(schema));
     }
+  }
+
+  public boolean hasSchema(String schema) throws SQLException {
+    return !queryRows(
+            "SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = "
+                + SchemaFormatter.quoteLiteral(schema))
+        .isEmpty();
+  }
+
+  public boolean isSuperuser() throws SQLException {
+    return !queryRows("SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = current_user AND rolsuper")
+        .isEmpty();
+  }
+
+  /** {@code relation} is a SQL name. */
+  public long countRows(String relation) throws SQLException {
+    return Sql.queryLong(connection, "SELECT pg_catalog.count(*) FROM " + relation);
   }
 }

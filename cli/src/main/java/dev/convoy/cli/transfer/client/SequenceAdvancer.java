@@ -29,7 +29,9 @@ public record SequenceAdvancer(Client client) {
     SequencePosition current =
         new SequencePosition(Long.parseLong(row.getFirst()), row.getLast().equals("t"));
     SequencePosition position =
-        hasReached(current, minPosition, !options.getFirst().startsWith("-")) ? current : minPosition;
+        hasReached(current, minPosition, !options.getFirst().startsWith("-"))
+            ? current
+            : minPosition;
     client.execute(
         "SELECT pg_catalog.setval(%s, %s, %s)"
             .formatted(literal, position.lastValue(), position.isCalled()));

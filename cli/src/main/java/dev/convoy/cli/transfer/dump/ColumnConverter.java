@@ -22,8 +22,8 @@ record ColumnConverter(
     List<String> textColumnNames,
     DumpedViews views,
     DumpedSequences sequences,
- DumpedObjects objects,
- DumpedCollation defaultCollation,
+    DumpedObjects objects,
+    DumpedCollation defaultCollation,
     DumpReport report) {
   private static final Pattern CAST_LITERAL =
       compilePattern(
@@ -33,7 +33,9 @@ record ColumnConverter(
     String label = table + "." + column.name();
     Optional<String> storedType = findStoredType(label, column.type());
     String collation =
-        column.collation() == null && defaultCollation.isUnicode() && hasDefaultCollation(column.type())
+        column.collation() == null
+                && defaultCollation.isUnicode()
+                && hasDefaultCollation(column.type())
             ? DumpedCollation.UNICODE_NAME
             : column.collation();
     boolean isUnicode = TypeMapping.isUnicodeCollation(collation);
@@ -51,9 +53,7 @@ record ColumnConverter(
         constraints += " DEFAULT " + literal.group(1);
       } else if (storedType.isPresent()
           && objects.findOmittedCall(defaultSql).isEmpty()
-          // The value can depend on the settings of the inserting session, so it is only bound.
-          && isValid(
-              "(%s)::%s WHERE false".formatted(sequences.replaceCalls(defaultSql), storedType.get()))) {
+          && isValidDefault("(" + sequences.replaceCalls(defaultSql) + ")::" + storedType.get())) {
         constraints += " DEFAULT " + defaultSql;
       } else if (column.isNullable() || storedType.filter(type -> type.contains(".")).isPresent()) {
         // A type with a schema may be a domain, whose default would apply.
@@ -99,6 +99,11 @@ record ColumnConverter(
           "%1$s: %2$s is not supported; to store the values as text, which compares and sorts by its bytes, use --text %1$s"
               .formatted(label, lostProperty));
     }
+  }
+
+  /** One that fails here can succeed with the settings of the inserting session, if it binds. */
+  private boolean isValidDefault(String expression) throws SQLException {
+    return isValid(expression) || isValid(expression + " WHERE false");
   }
 
   private boolean isValid(String expression) throws SQLException {

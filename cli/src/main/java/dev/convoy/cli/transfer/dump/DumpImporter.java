@@ -81,8 +81,6 @@ public final class DumpImporter {
       compilePattern(
           "(?:REFRESH|ALTER DOMAIN(?=.* ADD CONSTRAINT )|COMMENT ON (?:TYPE|DOMAIN|FUNCTION|TABLE|COLUMN|VIEW|MATERIALIZED|SCHEMA|CONSTRAINT)) .*");
 
-  
-
   private static final Pattern SET_DEFAULT =
       compilePattern(
           "ALTER TABLE (?:ONLY )?"
@@ -137,7 +135,8 @@ public final class DumpImporter {
     this.options = options;
     objects = new DumpedObjects(client);
     views = new DumpedViews(namespaces, objects, policies);
- converter = new ColumnConverter(client, textColumnNames, views, sequences, objects, collation, report);
+    converter =
+        new ColumnConverter(client, textColumnNames, views, sequences, objects, collation, report);
     this.path = path;
     this.client = client;
   }
@@ -179,7 +178,7 @@ public final class DumpImporter {
       keys.checkTableNames(tables.keySet());
     } catch (IllegalArgumentException refusal) {
       objects.printOmissions();
- objects.dropObjects();
+      objects.dropObjects();
       throw refusal;
     }
     Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
@@ -191,7 +190,7 @@ public final class DumpImporter {
     policies.enableRowSecurity(client);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
     objects.printOmissions();
- objects.reportChangedFunctions(views, tables.keySet());
+    objects.reportChangedFunctions(views, tables.keySet());
     loader.runLoads(
         sections.stream()
             .filter(section -> hasColumns(section.dumpedTable()))
@@ -217,8 +216,10 @@ public final class DumpImporter {
       addConstraint(constraint.getKey(), constraint.getValue());
     }
     policies.createPolicies(client, tables.keySet(), views, objects, report);
- runOptionalStatements(finalStatements);
-    if (!options.acceptsByteOrderText && !collation.isKept() && tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
+    runOptionalStatements(finalStatements);
+    if (!options.acceptsByteOrderText
+        && !collation.isKept()
+        && tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
       System.out.println(
           "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was. To have that checked, use pg_dump --create.");
     }
@@ -233,7 +234,8 @@ public final class DumpImporter {
 
   /** Returns why {@code sql} is left out. */
   private Optional<String> tryDefinition(String sql) throws SQLException {
-    Optional<String> reason = sql.startsWith("COMMENT ") ? Optional.empty() : objects.findOmittedCall(sql);
+    Optional<String> reason =
+        sql.startsWith("COMMENT ") ? Optional.empty() : objects.findOmittedCall(sql);
     return reason.isPresent() ? reason : client.tryExecute(sql);
   }
 
@@ -389,7 +391,8 @@ public final class DumpImporter {
     } else if (matcher.usePattern(FINAL_STATEMENT).matches()) {
       session.checkLiterals(sql);
       finalStatements.add(sql);
-    } else if (!owners.collectStatement(sql, session) && !sequences.collectStatement(sql)
+    } else if (!owners.collectStatement(sql, session)
+        && !sequences.collectStatement(sql)
         && !session.applyStatement(sql)
         && !objects.collectStatement(sql, session)) {
       omitStatement(sql);
@@ -407,7 +410,7 @@ public final class DumpImporter {
   }
 
   private void omitStatement(String sql) {
- collation.collectStatement(sql);
+    collation.collectStatement(sql);
     Matcher matcher = CREATE_FOREIGN_TABLE.matcher(sql);
     if (matcher.matches()) {
       foreignTables.add(getLabel(matcher.group(1), unquoteName(matcher.group(2))));

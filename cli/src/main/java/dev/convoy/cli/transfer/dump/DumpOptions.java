@@ -16,6 +16,7 @@ public final class DumpOptions {
 
   @Option(
       names = "--byte-order-text",
-      description = "Compare the text of a dump by its bytes, whatever the collation of its database.")
+      description =
+          "Compare the text of a dump by its bytes, whatever the collation of its database.")
   boolean acceptsByteOrderText;
 }

@@ -63,7 +63,8 @@ final class DumpedCollation {
     return locales.stream()
         .filter(
             locale ->
-                !TypeMapping.isSupportedCollation(locale) && !TypeMapping.isUnicodeCollation(locale))
+                !TypeMapping.isSupportedCollation(locale)
+                    && !TypeMapping.isUnicodeCollation(locale))
         .distinct()
         .toList();
   }

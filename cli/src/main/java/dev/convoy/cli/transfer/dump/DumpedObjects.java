@@ -1,8 +1,5 @@
 package dev.convoy.cli.transfer.dump;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.regex.MatchResult;
 import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
@@ -17,9 +14,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The enums, domains and SQL functions of a dump. pg_dump writes each after those that it uses. */
 final class DumpedObjects {
@@ -115,7 +115,9 @@ final class DumpedObjects {
       report.addRefusal(
           "the cluster has another %s %s.%s"
               .formatted(
-                  definition.kind().toLowerCase(Locale.ROOT), definition.schema(), definition.name()));
+                  definition.kind().toLowerCase(Locale.ROOT),
+                  definition.schema(),
+                  definition.name()));
     }
     definitionsBySql.forEach(
         (sql, definition) -> {
@@ -175,8 +177,8 @@ final class DumpedObjects {
   }
 
   /**
-   * Returns the reason to leave out {@code sql} if it may call a function that is left out. The call
-   * could otherwise bind to another overload.
+   * Returns the reason to leave out {@code sql} if it may call a function that is left out. The
+   * call could otherwise bind to another overload.
    */
   Optional<String> findOmittedCall(String sql) {
     return findOmittedCall(sql, null);
@@ -197,7 +199,9 @@ final class DumpedObjects {
                                     ? caller != null && caller.isFunction()
                                     : SqlText.unquoteName(call.group(1)).equals(omitted.schema()))))
         .findFirst()
-        .map(omitted -> "it may call %s.%s, which is left out".formatted(omitted.schema(), omitted.name()));
+        .map(
+            omitted ->
+                "it may call %s.%s, which is left out".formatted(omitted.schema(), omitted.name()));
   }
 
   /** Returns the definitions of the functions that are called {@code name}, in any schema. */
@@ -212,7 +216,9 @@ final class DumpedObjects {
     String prefix = "CREATE DOMAIN " + type.replace("[]", "") + " AS ";
     return definitionsBySql.keySet().stream()
         .anyMatch(
-            sql -> sql.startsWith(prefix) && sql.lines().limit(1).anyMatch(line -> line.contains(" COLLATE ")));
+            sql ->
+                sql.startsWith(prefix)
+                    && sql.lines().limit(1).anyMatch(line -> line.contains(" COLLATE ")));
   }
 
   void printOmissions() {

@@ -16,7 +16,8 @@ final class DumpedOwners {
   private static final Pattern ALTER_OWNER = DumpSyntax.compilePattern("ALTER .* OWNER TO .*");
   private static final Pattern ALTER_RELATION_OWNER =
       DumpSyntax.compilePattern(
-          "ALTER (?:TABLE|(?:MATERIALIZED )?VIEW) %s OWNER TO (%s)".formatted(QUALIFIED_NAME, NAME));
+          "ALTER (?:TABLE|(?:MATERIALIZED )?VIEW) %s OWNER TO (%s)"
+              .formatted(QUALIFIED_NAME, NAME));
 
   private final Map<String, String> ownersByLabel = new HashMap<>();
   private boolean hasOwners;

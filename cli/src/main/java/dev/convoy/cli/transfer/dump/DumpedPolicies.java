@@ -1,6 +1,5 @@
 package dev.convoy.cli.transfer.dump;
 
-import java.util.function.Predicate;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The row security of the tables in a dump, by the text of their {@link TableLabel}. */
 final class DumpedPolicies {
@@ -27,15 +27,22 @@ final class DumpedPolicies {
   }
 
   /**
-   * Returns the reason to leave out {@code view} if it reads a table whose policies may have applied
-   * to its owner. They would not apply to the importing role.
+   * Returns the reason to leave out {@code view} if it reads a table whose policies may have
+   * applied to its owner. They would not apply to the importing role.
    */
   Optional<String> findBypassedTable(String view, Predicate<String> isRead) {
     return enabledTables.stream()
-        .filter(table -> owners.hasOwners() && (forcedTables.contains(table) || !owners.hasSameOwner(view, table)))
+        .filter(
+            table ->
+                owners.hasOwners()
+                    && (forcedTables.contains(table) || !owners.hasSameOwner(view, table)))
         .filter(isRead)
         .findFirst()
-        .map(table -> "without its owner it would bypass the row security of " + table + "; create it as that role");
+        .map(
+            table ->
+                "without its owner it would bypass the row security of "
+                    + table
+                    + "; create it as that role");
   }
 
   void addFlag(String table, boolean isForce) {
@@ -67,7 +74,11 @@ final class DumpedPolicies {
    * A table gets all of its policies or none, because a missing restrictive one would show rows.
    */
   void createPolicies(
-      Client client, Set<String> createdTables, DumpedViews views, DumpedObjects objects, DumpReport report)
+      Client client,
+      Set<String> createdTables,
+      DumpedViews views,
+      DumpedObjects objects,
+      DumpReport report)
       throws SQLException {
     for (String table : Sets.intersection(policiesByTable.keySet(), createdTables)) {
       List<Policy> policies = policiesByTable.get(table);

@@ -1,19 +1,19 @@
 package dev.convoy.cli.transfer.dump;
 
-import dev.convoy.cluster.schema.SequencePosition;
-import dev.convoy.cli.transfer.client.SequenceAdvancer;
 import dev.convoy.cli.transfer.client.Client;
-import java.sql.SQLException;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.HashSet;
-import java.util.Set;
+import dev.convoy.cli.transfer.client.SequenceAdvancer;
+import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.parser.syntax.QualifiedName;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -52,7 +52,10 @@ final class DumpedSequences {
     if (!ALTERATION.matcher(sql).matches()) {
       return false;
     }
-    IDENTITY_NAME.matcher(sql).results().forEach(name -> identityNames.add(QualifiedName.parse(name.group(1))));
+    IDENTITY_NAME
+        .matcher(sql)
+        .results()
+        .forEach(name -> identityNames.add(QualifiedName.parse(name.group(1))));
     return alterations.add(sql);
   }
 
@@ -74,12 +77,16 @@ final class DumpedSequences {
   void runAlterations(Client client, DumpReport report) throws SQLException {
     for (String sql : alterations) {
       Consumer<String> reporter =
-          sql.startsWith("ALTER SEQUENCE ") ? DumpReport::printOmission : report::addWriteDifference;
+          sql.startsWith("ALTER SEQUENCE ")
+              ? DumpReport::printOmission
+              : report::addWriteDifference;
       tryAlteration(client, sql).ifPresent(failure -> reporter.accept(sql + " (" + failure + ")"));
     }
   }
 
-  /** Returns the error. A sequence that the dump does not create may be in use, and only advances. */
+  /**
+   * Returns the error. A sequence that the dump does not create may be in use, and only advances.
+   */
   private Optional<String> tryAlteration(Client client, String sql) throws SQLException {
     Matcher position = POSITION.matcher(sql);
     if (!position.matches()) {

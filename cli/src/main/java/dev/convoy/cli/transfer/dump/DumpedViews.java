@@ -1,13 +1,12 @@
 package dev.convoy.cli.transfer.dump;
 
-import java.util.stream.Stream;
-import com.google.common.graph.Traverser;
-import com.google.common.collect.Maps;
-import com.google.common.collect.ImmutableSet;
 import static dev.convoy.cli.transfer.client.SqlText.unquoteName;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.parser.SqlParser;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the views of a dump, except for those that would not mean what they meant. */
@@ -38,7 +38,8 @@ final class DumpedViews {
   private static final Pattern WORD = Pattern.compile(DumpSyntax.NAME);
   private static final Pattern NAME_OR_LITERAL = Pattern.compile("'[^']*+'|" + DumpSyntax.NAME);
 
-  private static final Pattern ONLY_TABLE = Pattern.compile("\\b(?i:ONLY)\\s+" + DumpSyntax.QUALIFIED_NAME);
+  private static final Pattern ONLY_TABLE =
+      Pattern.compile("\\b(?i:ONLY)\\s+" + DumpSyntax.QUALIFIED_NAME);
 
   private final Map<String, DumpSession.Namespace> namespaces;
   private final DumpedObjects objects;
@@ -54,7 +55,10 @@ final class DumpedViews {
   private final Set<String> partitionedTables = new HashSet<>();
 
   /** {@code namespaces} is where each relation of the dump was, once all of it has been read. */
-  DumpedViews(Map<String, DumpSession.Namespace> namespaces, DumpedObjects objects, DumpedPolicies policies) {
+  DumpedViews(
+      Map<String, DumpSession.Namespace> namespaces,
+      DumpedObjects objects,
+      DumpedPolicies policies) {
     this.objects = objects;
     this.policies = policies;
     this.namespaces = namespaces;
@@ -121,7 +125,10 @@ final class DumpedViews {
       Optional<String> reason =
           objects
               .findOmittedCall(sql)
-              .or(() -> policies.findBypassedTable(view, table -> isReadAsOwner(table, sql, readRelations)));
+              .or(
+                  () ->
+                      policies.findBypassedTable(
+                          view, table -> isReadAsOwner(table, sql, readRelations)));
       return reason.isPresent() ? reason : client.tryExecute(converted);
     } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
@@ -161,14 +168,19 @@ final class DumpedViews {
   private List<String> listUsedNames(String name) {
     return Stream.concat(
             objects.streamFunctionTexts(name),
-            Maps.filterKeys(definitions, view -> TableLabel.parse(view).name().equals(name)).values().stream())
+            Maps.filterKeys(definitions, view -> TableLabel.parse(view).name().equals(name))
+                .values()
+                .stream())
         .flatMap(sql -> listWords(sql).stream())
         .toList();
   }
 
   /** Includes the words in literals, since the body of a function is one. */
   private static List<String> listWords(String sql) {
-    return WORD.matcher(sql.replace('$', ' ')).results().map(word -> unquoteName(word.group())).toList();
+    return WORD.matcher(sql.replace('$', ' '))
+        .results()
+        .map(word -> unquoteName(word.group()))
+        .toList();
   }
 
   boolean namesChangedTable(String sql) {

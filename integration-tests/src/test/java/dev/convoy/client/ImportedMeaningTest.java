@@ -1,0 +1,148 @@
+package dev.convoy.client;
+
+import static dev.convoy.client.TransferCommands.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the import of a dump leaves out does not change the meaning of what it keeps. */
+final class ImportedMeaningTest {
+  private static final String TABLE =
+      """
+      CREATE TABLE kept.bills (
+          id integer NOT NULL,
+          note text
+      );
+      INSERT INTO kept.bills VALUES (1, 'ä');
+      """;
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private SqlClient client;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    client = new SqlClient(cluster.connect(1));
+  }
+
+  @AfterEach
+  void dropSchema() throws SQLException {
+    client.execute("DROP SCHEMA IF EXISTS kept CASCADE");
+    client.close();
+  }
+
+  @Test
+  void keepsADefaultThatReadsASetting() throws Exception {
+    importDump(
+            """
+            CREATE DOMAIN kept.tenant AS integer DEFAULT 0;
+            CREATE TABLE kept.bills (
+                tenant kept.tenant DEFAULT (current_setting('app.tenant'::text))::integer NOT NULL
+            );
+            """)
+        .getCheckedOutput();
+    client.execute("SET app.tenant = 7");
+    assertThat(client.queryValue("INSERT INTO kept.bills DEFAULT VALUES RETURNING *"))
+        .isEqualTo("7");
+  }
+
+  @Test
+  void bindsNoCallToAnotherOverload() throws Exception {
+    CommandResult result =
+        importDump(
+            """
+            CREATE DOMAIN kept.fee AS integer DEFAULT 0;
+            CREATE FUNCTION kept.add_fee(n integer) RETURNS integer LANGUAGE sql AS 'SELECT n + kept.get_fee(n)';
+            CREATE FUNCTION kept.get_fee(n integer) RETURNS integer LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+            CREATE FUNCTION kept.get_fee(n numeric) RETURNS integer LANGUAGE sql AS 'SELECT 2';
+            CREATE TABLE kept.bills (
+                fee kept.fee DEFAULT kept.get_fee(1) NOT NULL,
+                CONSTRAINT has_fee CHECK ((kept.get_fee(1) = 1))
+            );
+            CREATE VIEW kept.fees AS SELECT kept.get_fee(1) AS fee;
+            CREATE VIEW kept.totals AS SELECT kept.add_fee(1) AS total;
+            """);
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept'"))
+        .containsExactlyInAnyOrder("fee", "get_fee(numeric)", "bills");
+  }
+
+  @Test
+  void keepsAFunctionThatReturnsTheRowsOfATable() throws Exception {
+    importDump(
+            TABLE
+                + """
+                CREATE FUNCTION kept.list_bills() RETURNS SETOF kept.bills LANGUAGE sql AS 'TABLE kept.bills';
+                CREATE VIEW kept.ids AS SELECT bill.id FROM kept.list_bills() bill(id, note);
+                """)
+        .getCheckedOutput();
+    assertThat(client.queryRows("TABLE kept.ids")).containsExactly("1");
+  }
+
+  @Test
+  void leavesOutAViewWhoseOwnerThePoliciesBind() throws Exception {
+    importDump(
+            TABLE
+                + """
+                ALTER TABLE kept.bills OWNER TO billing;
+                CREATE FUNCTION kept.count_bills() RETURNS bigint LANGUAGE sql AS $$SELECT count(*) FROM kept.bills$$;
+                CREATE VIEW kept.all_ids AS SELECT bills.id FROM kept.bills;
+                ALTER TABLE kept.all_ids OWNER TO billing;
+                CREATE VIEW kept.visible_ids AS SELECT bills.id FROM kept.bills;
+                ALTER VIEW kept.visible_ids OWNER TO portal;
+                CREATE MATERIALIZED VIEW kept.visible_count AS SELECT kept.count_bills() AS n WITH NO DATA;
+                ALTER MATERIALIZED VIEW kept.visible_count OWNER TO portal;
+                ALTER TABLE kept.bills ENABLE ROW LEVEL SECURITY;
+                """)
+        .getCheckedOutput();
+    assertThat(
+            client.queryRows(
+                "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind LIKE '%view'"))
+        .containsExactly("all_ids");
+  }
+
+  @Test
+  void onlyAdvancesAnExistingSequence() throws Exception {
+    client.execute(
+        "CREATE SCHEMA kept; CREATE TABLE kept.bills (id serial); SELECT setval('kept.bills_id_seq', 20)");
+    String dump =
+        "INSERT INTO kept.bills VALUES (1);\nSELECT pg_catalog.setval('kept.%s', %s, true);\n";
+    importDump(dump.formatted("bills_id_seq", 10)).getCheckedOutput();
+    assertThat(client.queryValue("SELECT nextval('kept.bills_id_seq')")).isEqualTo("21");
+    importDump(dump.formatted("bills_id_seq", 30)).getCheckedOutput();
+    assertThat(client.queryValue("SELECT nextval('kept.bills_id_seq')")).isEqualTo("31");
+    assertThat(importDump(dump.formatted("renamed_id_seq", 40)).exitStatus()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesALinguisticDefaultCollation() throws Exception {
+    String dump = "CREATE DATABASE shop WITH ENCODING = 'UTF8' LOCALE = 'de_DE.UTF-8';\n" + TABLE;
+    CommandResult refusal = importDump(dump);
+    assertThat(refusal.exitStatus()).isEqualTo(1);
+    assertThat(refusal.output()).contains("de_DE.UTF-8", "--byte-order-text");
+    importDump(dump, "--byte-order-text").getCheckedOutput();
+  }
+
+  @Test
+  void keepsTheDefaultCollationOfUnicode() throws Exception {
+    importDump("CREATE DATABASE shop WITH LOCALE = 'C.UTF-8';\n" + TABLE).getCheckedOutput();
+    assertThat(client.queryValue("SELECT upper(note) FROM kept.bills")).isEqualTo("Ä");
+  }
+
+  private CommandResult importDump(String dump, String... options) throws IOException {
+    Path file = Files.writeString(directory.resolve("dump.sql"), dump);
+    return runCommand(
+        cluster, Stream.concat(Stream.of("import", file), Stream.of(options)).toArray());
+  }
+}

@@ -1,0 +1,351 @@
+package dev.convoy.client;
+
+import static dev.convoy.client.TransferCommands.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each backup that has succeeded can be restored, and a restore that succeeds is complete. */
+final class RestorableBackupTest {
+  private static final String LOGICAL = "--directory";
+  private static final String REPOSITORY = "--repository";
+
+  private static TestCluster source;
+  private static TestCluster target;
+
+  private SqlClient original;
+  private SqlClient restored;
+  private Path backup;
+
+  @BeforeAll
+  static void startClusters() {
+    source = new TestCluster(1, 2);
+    target = new TestCluster(1, 2);
+  }
+
+  @AfterAll
+  static void stopClusters() {
+    source.close();
+    target.close();
+  }
+
+  @BeforeEach
+  void connect(@TempDir Path directory) throws SQLException {
+    backup = directory.resolve("backup");
+    original = source.connectAs(1, "convoy");
+    restored = target.connectAs(1, "convoy");
+  }
+
+  @AfterEach
+  void clearClusters() throws SQLException {
+    for (SqlClient client : List.of(original, restored)) {
+      client.execute(
+          "DROP SCHEMA IF EXISTS public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC");
+      TransferCommands.clearCluster(client);
+      client.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void restoresCyclesRoleLiteralsAndIdentityTypes(String kind) throws SQLException {
+    takeBackup(
+        kind,
+        """
+        CREATE DOMAIN code AS text CHECK (VALUE <> '');
+        CREATE FUNCTION create_code() RETURNS code RETURN 'new';
+        ALTER DOMAIN code SET DEFAULT create_code();
+        CREATE TABLE lanes (id integer GENERATED ALWAYS AS IDENTITY, code code, codes code[]);
+        CREATE FUNCTION count_lanes() RETURNS bigint RETURN (SELECT count(*) FROM lanes);
+        ALTER SEQUENCE lanes_id_seq AS bigint; INSERT INTO lanes (codes) VALUES ('{a}');
+        CREATE TABLE stops (id bigint GENERATED ALWAYS AS IDENTITY); ALTER SEQUENCE stops_id_seq AS smallint;
+        CREATE ROLE planner; CREATE MATERIALIZED VIEW planners AS SELECT 'planner'::regrole::text AS name;
+        CREATE FUNCTION setval(text, integer, boolean) RETURNS bigint RETURN 0""");
+    restoreBackup(kind).getCheckedOutput();
+    String definitions = "SELECT definition FROM convoy.definitions ORDER BY 1";
+    assertThat(restored.queryRows(definitions)).isEqualTo(original.queryRows(definitions));
+    assertThat(restored.queryRows("INSERT INTO lanes DEFAULT VALUES RETURNING id, code"))
+        .containsExactly("2|new");
+    assertThat(restored.queryRows("TABLE planners")).containsExactly("planner");
+    assertThat(restored.queryRows("SELECT seqtypid::regtype::text FROM pg_sequence ORDER BY 1"))
+        .containsExactly("bigint", "smallint");
+  }
+
+  @Test
+  void repairsTheSequencesOfAnEarlierRelease() throws Exception {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE TABLE lanes (id integer GENERATED ALWAYS AS IDENTITY, number serial);
+        INSERT INTO lanes DEFAULT VALUES; CREATE FUNCTION setval(text, integer, boolean) RETURNS bigint RETURN 0""");
+    editManifest(
+        text ->
+            text.replace("INCREMENT 1", "INCREMENT \u0661")
+                .replaceAll("(AS IDENTITY .* MAXVALUE )\\d+", "$1" + Long.MAX_VALUE));
+    restoreBackup(LOGICAL).getCheckedOutput();
+    assertThat(restored.queryRows("INSERT INTO lanes DEFAULT VALUES RETURNING *"))
+        .containsExactly("2|2");
+  }
+
+  @Test
+  void keepsTheRowsDespiteInvalidDefinitions() throws Exception {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE FUNCTION get_fee(integer) RETURNS integer RETURN abs(-1);
+        CREATE FUNCTION get_fee(numeric) RETURNS integer RETURN 2;
+        CREATE SCHEMA depot; CREATE TABLE depot.parcels AS SELECT 1 AS id, 'none' AS weight;
+        CREATE INDEX heavy_parcels ON depot.parcels (id) WHERE length(weight) > 10;
+        CREATE MATERIALIZED VIEW fees AS SELECT get_fee(id) FROM depot.parcels""");
+    editManifest(
+        text ->
+            text.replace("length(weight)", "CAST(weight AS integer)")
+                .replace("abs(", "missing_function("));
+    CommandResult result = restoreBackup(LOGICAL);
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(result.output()).contains("the index depot.heavy_parcels");
+    assertThat(restored.queryRows("TABLE depot.parcels")).containsExactly("1|none");
+  }
+
+  @Test
+  void leavesOutAKeyOnAJsonColumn() throws Exception {
+    takeBackup(
+        LOGICAL,
+        "CREATE TABLE notes (id integer, body text, PRIMARY KEY (id, body)); INSERT INTO notes VALUES (1, '{}')");
+    editManifest(text -> text.replace("\"body\" text", "\"body\" json"));
+    assertThat(restoreBackup(LOGICAL).output()).contains("left out: the primary key of notes");
+    assertThat(restored.queryRows("TABLE notes")).containsExactly("1|{}");
+  }
+
+  @Test
+  void keepsTheDefaultThatADomainOfAnEarlierReleaseInherits() throws Exception {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE DOMAIN fee AS integer DEFAULT 7; CREATE DOMAIN toll AS fee DEFAULT 8;
+        CREATE DOMAIN duty AS fee; ALTER DOMAIN duty DROP DEFAULT; CREATE TABLE lanes (toll toll, duty duty)""");
+    editManifest(text -> text.replace("; ALTER DOMAIN public.\"toll\" SET DEFAULT 8", ""));
+    restoreBackup(LOGICAL).getCheckedOutput();
+    assertThat(restored.queryRows("INSERT INTO lanes DEFAULT VALUES RETURNING toll, duty IS NULL"))
+        .containsExactly("7|t");
+  }
+
+  @Test
+  void keepsADomainCheckThatAStoredValueFails() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        SET app.max_weight = 10;
+        CREATE DOMAIN weight AS integer CHECK (VALUE <= coalesce(current_setting('app.max_weight', true)::integer, 0));
+        CREATE TABLE parcels (weight weight); INSERT INTO parcels VALUES (5)""");
+    assertThat(restoreBackup(LOGICAL).exitStatus()).isEqualTo(3);
+    assertThat(restored.queryRows("TABLE parcels")).containsExactly("5");
+    restored.assertFails("23514", "INSERT INTO parcels VALUES (6)");
+  }
+
+  @Test
+  void translatesTheOidsInARepository() throws SQLException {
+    takeBackup(
+        REPOSITORY,
+        """
+        CREATE SCHEMA "East Depot"; CREATE ROLE auditor; CREATE TYPE phase AS ENUM ('open');
+        CREATE FUNCTION get_phase(phase) RETURNS phase RETURN $1; CREATE TABLE lanes AS SELECT 1 AS id;
+        CREATE TABLE events (relation regclass, types regtype[], schema regnamespace, actor regrole, function regprocedure);
+        CREATE INDEX ON events (actor);
+        INSERT INTO events VALUES ('lanes', '{phase,NULL,integer}', '"East Depot"', 'auditor', 'get_phase(phase)'), (NULL, NULL, '-', NULL, NULL)""");
+    restoreBackup(REPOSITORY).getCheckedOutput();
+    assertThat(restored.queryRows("TABLE events"))
+        .hasSameElementsAs(original.queryRows("TABLE events"));
+    assertThat(restored.queryRows("SELECT actor FROM events WHERE relation = 'lanes'::regclass"))
+        .containsExactly("auditor");
+  }
+
+  @Test
+  void restoresWhatATableNeedsAndChangesNoSharedObject() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE DOMAIN weight AS integer; ALTER DOMAIN weight ADD CHECK (VALUE > 0) NOT VALID;
+        CREATE SEQUENCE code_numbers; CREATE SEQUENCE unrelated;
+        CREATE FUNCTION get_number() RETURNS bigint RETURN nextval('code_numbers');
+        CREATE FUNCTION create_code() RETURNS text LANGUAGE sql AS $$SELECT 'P' || Get_Number ()$$;
+        CREATE TABLE parcels (id serial, code text DEFAULT create_code(), weight weight);
+        INSERT INTO parcels DEFAULT VALUES; ALTER TABLE parcels ALTER id DROP DEFAULT""");
+    restored.execute("CREATE DOMAIN weight AS integer");
+    restoreBackup(LOGICAL, "--table=parcels").getCheckedOutput();
+    assertThat(restored.queryRows("INSERT INTO parcels (id, weight) VALUES (2, -1) RETURNING code"))
+        .containsExactly("P2");
+    assertThat(restored.queryRows("SELECT relname FROM pg_class WHERE relkind = 'S'"))
+        .containsExactlyInAnyOrder("code_numbers", "parcels_id_seq");
+  }
+
+  @Test
+  void discardsTheCachedValuesOfASharedSequence() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        "CREATE SEQUENCE ids; CREATE TABLE bills (id bigint DEFAULT nextval('ids')); SELECT setval('ids', 50)");
+    restored.execute("CREATE SEQUENCE ids CACHE 100; SELECT nextval('ids')");
+    restoreBackup(LOGICAL, "--table=bills").getCheckedOutput();
+    assertThat(restored.queryValue("SELECT nextval('ids')")).isEqualTo("101");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void changesNoValueOfAMaterializedView(String kind) throws SQLException {
+    takeBackup(
+        kind,
+        """
+        CREATE TYPE phase AS ENUM ('open', 'paid'); CREATE TABLE bills (cost numeric(8,3), phase phase);
+        INSERT INTO bills VALUES (1.234, 'open'); CREATE MATERIALIZED VIEW costs AS SELECT cost FROM bills;
+        CREATE MATERIALIZED VIEW phases AS SELECT phase FROM bills""");
+    restored.execute(
+        "CREATE TYPE phase AS ENUM ('paid', 'open'); CREATE TABLE bills (cost numeric(8,1), phase phase)");
+    assertThat(restoreBackup(kind, "--table=costs").exitStatus()).isEqualTo(1);
+    if (kind.equals(REPOSITORY)) {
+      assertThat(restoreBackup(kind, "--table=phases").output()).contains("is incompatible");
+    } else {
+      restoreBackup(kind, "--table=phases").getCheckedOutput();
+      assertThat(restored.queryRows("TABLE phases")).containsExactly("open");
+    }
+  }
+
+  @Test
+  void givesTheAdministratorItsObjects() throws SQLException {
+    takeBackup(LOGICAL, "CREATE TABLE wages (wage integer)");
+    restored.execute("CREATE USER operator SUPERUSER");
+    restoreBackup(LOGICAL, "--user=operator").getCheckedOutput();
+    assertThat(restored.queryValue("SELECT tableowner FROM pg_tables WHERE tablename = 'wages'"))
+        .isEqualTo("convoy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void needsNoPublicSchema(String kind) throws SQLException {
+    takeBackup(kind, "CREATE SCHEMA depot; CREATE TABLE depot.lanes AS SELECT 1");
+    restored.execute("DROP SCHEMA public");
+    restoreBackup(kind, "--table=depot.lanes").getCheckedOutput();
+    assertThat(restored.queryRows("SELECT to_regnamespace('public') IS NULL FROM depot.lanes"))
+        .containsExactly("t");
+  }
+
+  @Test
+  void callsNoOverloadInABackup() throws SQLException {
+    original.execute(
+        """
+        CREATE SEQUENCE calls; CREATE TABLE lanes AS SELECT generate_series(1, 10) AS id;
+        CREATE FUNCTION array_to_string(text[], text) RETURNS text RETURN nextval('calls')::text;
+        CREATE FUNCTION format_type(oid, text) RETURNS text RETURN nextval('calls')::text""");
+    runCommand(source, "backup", LOGICAL, backup, "--part-rows=5").getCheckedOutput();
+    assertThat(original.queryValue("SELECT is_called FROM calls")).isEqualTo("f");
+  }
+
+  @Test
+  void hidesRowsDuringARestoreAndDetectsTheirLoss() throws Exception {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE USER portal; CREATE TABLE bills AS SELECT generate_series(1, 10) AS id; CREATE TABLE lanes AS SELECT 1;
+        ALTER TABLE bills OWNER TO portal; ALTER TABLE bills ENABLE ROW LEVEL SECURITY;
+        ALTER TABLE bills FORCE ROW LEVEL SECURITY""");
+    failRestore(LOGICAL, "part-1.copy.gz");
+    assertThat(restored.queryValue("SELECT count(*) FROM bills")).isEqualTo("10");
+    try (SqlClient owner = target.connectAs(1, "portal")) {
+      assertThat(owner.queryRows("TABLE bills")).isEmpty();
+    }
+    restored.execute("DELETE FROM bills WHERE id = 1");
+    assertThat(restoreBackup(LOGICAL, "--resume").output())
+        .contains("has 9 rows, but the backup has 10");
+  }
+
+  @Test
+  void continuesNoRestoreOfAnotherBackupOrOfAReplacedTable() throws Exception {
+    takeBackup(REPOSITORY, "CREATE TABLE bills AS SELECT generate_series(1, 10) AS id");
+    failRestore(REPOSITORY, ".pack");
+    restored.execute("DROP TABLE bills; CREATE TABLE bills (id integer)");
+    assertThat(restoreBackup(REPOSITORY).output()).contains("dropped, renamed or replaced");
+    Files.move(backup, backup.resolveSibling("damaged"));
+    takeBackup(REPOSITORY, "DELETE FROM bills WHERE id = 1");
+    assertThat(restoreBackup(REPOSITORY).output()).contains("was of another backup");
+  }
+
+  @Test
+  void marksATableInTheTransactionThatCreatesIt() throws Exception {
+    takeBackup(
+        REPOSITORY,
+        "CREATE TABLE bills AS SELECT 1 AS id; CREATE MATERIALIZED VIEW ids AS TABLE bills");
+    // The other column type fails the request before it has prepared a table.
+    restored.execute("CREATE TABLE bills (id bigint)");
+    assertThat(restoreBackup(REPOSITORY, "--table=ids").exitStatus()).isEqualTo(1);
+    assertThat(restored.assertFails("55000", "TABLE ids")).contains("not completely restored");
+  }
+
+  @Test
+  void callsTheBuiltInSetvalForALiteralName() throws SQLException {
+    original.execute(
+        "CREATE SEQUENCE ids; CREATE FUNCTION setval(text, integer, boolean) RETURNS bigint RETURN 0");
+    assertThat(original.queryValue("SELECT setval('ids', 5, true)")).isEqualTo("5");
+  }
+
+  @Test
+  void replacesACorruptPack() throws Exception {
+    takeBackup(REPOSITORY, "CREATE TABLE bills AS SELECT generate_series(1, 1000) AS id");
+    invertLastByte(findFile(".pack"));
+    takeBackup(REPOSITORY, "SELECT");
+    restoreBackup(REPOSITORY).getCheckedOutput();
+    assertThat(restored.queryValue("SELECT count(*) FROM bills")).isEqualTo("1000");
+  }
+
+  private void takeBackup(String kind, String setupSql) throws SQLException {
+    original.execute(setupSql);
+    runCommand(source, "backup", kind, backup).getCheckedOutput();
+  }
+
+  private CommandResult restoreBackup(String kind, String... options) {
+    return runCommand(
+        target,
+        Stream.concat(Stream.of("restore", kind, backup, "--jobs=1"), Stream.of(options))
+            .toArray());
+  }
+
+  /** Runs a restore while one file of the backup is corrupt. */
+  private void failRestore(String kind, String fileSuffix) throws IOException {
+    Path file = findFile(fileSuffix);
+    invertLastByte(file);
+    assertThat(restoreBackup(kind).exitStatus()).isEqualTo(1);
+    invertLastByte(file);
+  }
+
+  private Path findFile(String suffix) throws IOException {
+    try (Stream<Path> files = Files.walk(backup)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+    }
+  }
+
+  private static void invertLastByte(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 1] ^= -1;
+    Files.write(file, bytes);
+  }
+
+  private void editManifest(UnaryOperator<String> edit) throws IOException {
+    Path manifest = backup.resolve("manifest.properties");
+    Files.writeString(manifest, edit.apply(Files.readString(manifest)));
+  }
+}

@@ -1,0 +1,13 @@
+# operator-3: `restore --table` reused a sequence whose cached values were restored ids
+
+Found by independent test, operator-3.
+
+**Symptom.** The next row got the id of a restored one.
+
+**Cause.** `last_value` is the end of the nodes' cached blocks, which stayed in use.
+
+**Fix.** `SequenceAdvancer` locks the sequence and sets its position, which discards the blocks.
+
+**Test.** `RestorableBackupTest.discardsTheCachedValuesOfASharedSequence`.
+
+**Cost.** The restoring role must own the shared sequence.
