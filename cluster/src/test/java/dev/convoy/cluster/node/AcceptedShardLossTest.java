@@ -193,7 +193,7 @@ final class AcceptedShardLossTest {
   }
 
   /** Applies {@code decorator} to the calls of the nodes that start from now on. */
-  static void decorateReplies(
+  private static void decorateReplies(
       TestCluster cluster, String endpointName, UnaryOperator<CompletableFuture<?>> decorator) {
     cluster.decorateTransports(
         transport ->
