@@ -84,6 +84,8 @@ final class RolledBackMetadataTest {
   @Test
   @Order(2)
   void copiesNoUncertainPositionOfSequence(@TempDir Path repository) throws SQLException {
+    assertThatThrownBy(runCommand(cluster, "backup", "--repository", repository)::getCheckedOutput)
+        .hasMessageContaining("is unknown after a loss of data");
     client.assertFails("55000", "ALTER SEQUENCE orders_id_seq INCREMENT -1");
     client.execute("SELECT setval('orders_id_seq', 50)");
     runCommand(cluster, "backup", "--repository", repository).getCheckedOutput();

@@ -1,28 +1,31 @@
 package dev.convoy.cluster.node;
 
-import java.util.function.UnaryOperator;
-import java.util.function.BiFunction;
-import dev.convoy.transport.Endpoint;
-import dev.convoy.transport.Transport;
-import com.google.common.reflect.Reflection;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The gateway, node 3, hears from no node but the metadata leader while the reply to its commit is under way. */
+/**
+ * The gateway, node 3, hears from no node but the metadata leader while the reply to its commit is
+ * under way.
+ */
 final class LateCommitReplyTest {
   private static final int DATA_ID = 2;
   private static final int GATEWAY_ID = 3;
@@ -94,7 +97,9 @@ final class LateCommitReplyTest {
           }
           CompletableFuture<?> reply = (CompletableFuture<?>) method.invoke(transport, arguments);
           return name.equals("metadata.execute") && isDelaying.getAndSet(false)
-              ? reply.whenComplete((_, _) -> logged.complete(null)).thenCombine(released, (result, _) -> result)
+              ? reply
+                  .whenComplete((_, _) -> logged.complete(null))
+                  .thenCombine(released, (result, _) -> result)
               : reply;
         });
   }

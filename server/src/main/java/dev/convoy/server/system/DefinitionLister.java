@@ -288,7 +288,10 @@ final class DefinitionLister {
       return "";
     }
     SequencePosition position =
-        context.cluster().getSequences().readPosition(sequence, Cancellation::checkCancellation);
+        context
+            .cluster()
+            .getSequences()
+            .readCertainPosition(sequence, Cancellation::checkCancellation);
     return "SELECT setval(%s, %d, %b)"
         .formatted(
             SchemaFormatter.quoteLiteral(qualifyName(sequence.schema(), sequence.name())),
