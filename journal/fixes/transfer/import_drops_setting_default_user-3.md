@@ -6,7 +6,7 @@ Found by independent test, user-3.
 
 **Cause.** It evaluated the default to test it, and assumed that `NOT NULL` rejects a row without one.
 
-**Fix.** It only binds the default. An omitted default of a user's type gives the exit status 3.
+**Fix.** A default that fails there is kept if it binds. An omitted default of a user's type gives the exit status 3.
 
 **Test.** `ImportedMeaningTest.keepsADefaultThatReadsASetting`.
 

@@ -148,6 +148,20 @@ final class RestorableBackupTest {
   }
 
   @Test
+  void keepsThePositionOfASequenceThatIsDroppedAfterTheSnapshot() throws SQLException {
+    original.execute(
+        "CREATE TABLE bills (id serial); INSERT INTO bills VALUES (DEFAULT), (DEFAULT)");
+    original.execute("SELECT convoy_retain_snapshot(1)");
+    original.execute("DROP TABLE bills");
+    original.execute("SET convoy.snapshot_id = 1");
+    String definition =
+        original.queryValue("SELECT definition FROM convoy.definitions WHERE kind = 'sequence'");
+    original.execute("SET convoy.snapshot_id = 0");
+    original.execute("SELECT convoy_release_snapshot(1)");
+    assertThat(definition).endsWith(", 2, true)");
+  }
+
+  @Test
   void keepsADomainCheckThatAStoredValueFails() throws SQLException {
     takeBackup(
         LOGICAL,

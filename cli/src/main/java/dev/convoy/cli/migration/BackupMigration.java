@@ -53,6 +53,7 @@ public final class BackupMigration {
         definitions = definitions.stream().map(BackupMigration::upgradeSyntax).toList();
         if (!properties.containsKey("separates_own_settings")) {
           definitions = RoleSettingsUpgrade.separateOwnSettings(definitions, !format.equals("1"));
+          definitions = definitions.stream().map(RoleUpgrade::limitDefaultPrivileges).toList();
         }
       }
       definitions =
@@ -60,7 +61,6 @@ public final class BackupMigration {
               .map(
                   definition ->
                       definition.withSql(DefinitionUpgrade.upgradeSearchPaths(definition.sql())))
-              .map(RoleUpgrade::limitDefaultPrivileges)
               .toList();
     }
     return new BackupManifest(

@@ -22,7 +22,9 @@ final class RoleUpgrade {
 
   private RoleUpgrade() {}
 
-  /** Before format 3, {@code public} was the only schema, and a default privilege had no scope. */
+  /**
+   * Before release 0.2.0, a default privilege had no scope, and {@code public} was the only schema.
+   */
   static Definition limitDefaultPrivileges(Definition definition) {
     return definition.sql().startsWith("ALTER DEFAULT PRIVILEGES ")
         ? definition.withSql(

@@ -7,6 +7,7 @@ import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The definitions of earlier releases keep their meaning. */
 final class OldBackupUpgradeTest {
   @Test
-  void limitsTheDefaultPrivilegesOfFormat2ToPublic(@TempDir Path directory) throws IOException {
+  void limitsTheDefaultPrivilegesOfAnOldBuildToPublic(@TempDir Path directory) throws IOException {
     Path file = directory.resolve(BackupManifest.FILE_NAME);
     String grant = "ALTER DEFAULT PRIVILEGES FOR ROLE \"ann\" %sGRANT SELECT ON TABLES TO \"bob\"";
     String grants = grant + "; " + grant;
@@ -27,6 +28,10 @@ final class OldBackupUpgradeTest {
     assertThat(BackupMigration.loadManifest(file).definitions())
         .extracting(Definition::sql)
         .containsExactly(grants.formatted("IN SCHEMA public ", "IN SCHEMA public "));
+    // Release 0.2.0 wrote this key, and the scope.
+    Files.writeString(file, "separates_own_settings=true\n", StandardOpenOption.APPEND);
+    assertThat(BackupMigration.loadManifest(file).definitions().getFirst().sql())
+        .doesNotContain("IN SCHEMA");
   }
 
   @Test

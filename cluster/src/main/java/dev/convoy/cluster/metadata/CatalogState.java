@@ -21,6 +21,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +45,7 @@ final class CatalogState {
   private final RecentChanges<CatalogKey<?, ?>> recentChanges = new RecentChanges<>();
   private final SequenceCounters sequences = new SequenceCounters();
   private CatalogContents contents = CatalogContents.EMPTY;
+  private ClusterVersion clusterVersion = ClusterVersion.UNVERSIONED;
 
   /** The metadata entry that last changed {@link #contents}. */
   private long contentsIndex;
@@ -99,6 +101,10 @@ final class CatalogState {
     return tables.getStates().keySet();
   }
 
+  void setClusterVersion(ClusterVersion version) {
+    clusterVersion = version;
+  }
+
   SequenceCounters getSequences() {
     return sequences;
   }
@@ -141,7 +147,9 @@ final class CatalogState {
         contentsIndex = index;
       }
       editor.getChangedKeys().forEach(key -> recentChanges.recordChange(key, index));
-      editor.getDroppedRelationIds().forEach(sequences::removeCounters);
+      editor
+          .getDroppedRelationIds()
+          .forEach(id -> sequences.removeCounters(id, index, clusterVersion));
     }
     editor.getCreatedTableIds().forEach(tableId -> tables.addTable(tableId, index));
     for (CommitRequest.TableChange change : request.tableChanges()) {

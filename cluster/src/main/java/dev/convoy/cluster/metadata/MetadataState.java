@@ -234,6 +234,7 @@ public final class MetadataState implements ReplicatedState {
   private void raiseClusterVersion(ClusterVersion version) {
     if (!clusterVersion.isAtLeast(version)) {
       clusterVersion = version.requireKnown();
+      catalog.setClusterVersion(clusterVersion);
     }
     if (legacy != null && clusterVersion.isAtLeast(ClusterVersion.V4)) {
       catalog.replaceContents(legacy.catalog().convertContents(), index);
@@ -409,6 +410,7 @@ public final class MetadataState implements ReplicatedState {
     MetadataCheckpoint.Image image = MetadataCheckpoint.readImage(directory);
     clusterVersion =
         requireNonNullElse(image.clusterVersion(), ClusterVersion.UNVERSIONED).requireKnown();
+    catalog.setClusterVersion(clusterVersion);
     lineage.restore(MetadataCheckpoint.readLineage(directory));
     index = image.index();
     topology.setTopology(image.topology());

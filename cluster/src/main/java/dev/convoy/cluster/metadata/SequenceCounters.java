@@ -1,5 +1,7 @@
 package dev.convoy.cluster.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -9,12 +11,14 @@ import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@link MetadataState} that hands out the values of sequences. It is outside the
@@ -32,6 +36,8 @@ final class SequenceCounters {
 
   private static final int MAX_NONCE_COUNT = 16;
 
+  static final int MAX_DROPPED_COUNT = 10_000;
+
   private final NavigableMap<Key, Counter> counters =
       new TreeMap<>(Comparator.comparingLong(Key::relationId).thenComparingLong(Key::restartId));
 
@@ -47,9 +53,19 @@ final class SequenceCounters {
    *
    * @param isUncertain whether lost entries may have allocated the values after {@code position}
    * @param nonces those of the last {@link MetadataCommand.SetSequencePosition} entries
+   * @param dropIndex the entry that has dropped the sequence; null below cluster version 5
    */
   @Tag("SequenceCounter")
-  record Counter(Key key, SequencePosition position, boolean isUncertain, List<Long> nonces) {}
+  record Counter(
+      Key key,
+      SequencePosition position,
+      boolean isUncertain,
+      List<Long> nonces,
+      @Appended @Nullable Long dropIndex) {
+    Counter(Key key, SequencePosition position, boolean isUncertain, List<Long> nonces) {
+      this(key, position, isUncertain, nonces, null);
+    }
+  }
 
   MetadataReply allocateValues(
       RelationDescriptor.Sequence sequence, long maxCount, ClusterVersion version) {
@@ -136,11 +152,30 @@ final class SequenceCounters {
     }
   }
 
-  void removeCounters(long relationId) {
-    counters
-        .subMap(
-            new Key(relationId, Long.MIN_VALUE), true, new Key(relationId, Long.MAX_VALUE), true)
-        .clear();
+  /**
+   * From cluster version 5 on, the counters of the latest drops stay, because a backup reads the
+   * positions of its snapshot's sequences later.
+   */
+  void removeCounters(long relationId, long index, ClusterVersion version) {
+    NavigableMap<Key, Counter> dropped =
+        counters.subMap(
+            new Key(relationId, Long.MIN_VALUE), true, new Key(relationId, Long.MAX_VALUE), true);
+    if (dropped.isEmpty() || !version.isAtLeast(ClusterVersion.V5)) {
+      dropped.clear();
+      return;
+    }
+    dropped.replaceAll(
+        (key, counter) ->
+            new Counter(key, counter.position(), counter.isUncertain(), List.of(), index));
+    List<Counter> kept =
+        counters.values().stream().filter(counter -> counter.dropIndex() != null).toList();
+    // The sort is stable, so the keys order the counters of one entry.
+    if (kept.size() > MAX_DROPPED_COUNT) {
+      kept.stream()
+          .sorted(Comparator.comparing(counter -> requireNonNull(counter.dropIndex())))
+          .limit(kept.size() - MAX_DROPPED_COUNT / 2)
+          .forEach(counter -> counters.remove(counter.key()));
+    }
   }
 
   private Counter getCounter(RelationDescriptor.Sequence sequence) {

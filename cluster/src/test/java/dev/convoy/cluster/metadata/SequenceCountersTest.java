@@ -38,6 +38,22 @@ final class SequenceCountersTest {
   }
 
   @Test
+  void keepsTheCountersOfTheLatestDropsFromVersion5On() {
+    for (long index = 1; index <= SequenceCounters.MAX_DROPPED_COUNT + 1; index++) {
+      // The last drop is that of the oldest sequence.
+      long relationId = 100_000 - index;
+      var _ = allocateLastValue(createSequence(relationId, Long.MAX_VALUE), 1);
+      counters.removeCounters(relationId, index, ClusterVersion.V5);
+    }
+    assertThat(counters.capture())
+        .hasSize(SequenceCounters.MAX_DROPPED_COUNT / 2)
+        .allMatch(counter -> counter.key().relationId() < 95_000);
+    var _ = allocateLastValue(SMALL, 5);
+    counters.removeCounters(SMALL.relationId(), 20_000, ClusterVersion.V4);
+    assertThat(allocateLastValue(SMALL, 0)).isEqualTo(1);
+  }
+
+  @Test
   void ignoresARepeatedSetval() {
     var command = new MetadataCommand.SetSequencePosition(SMALL, new SequencePosition(50, true), 7);
     assertThat(counters.setPosition(command)).isTrue();

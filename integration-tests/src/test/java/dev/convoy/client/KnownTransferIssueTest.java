@@ -1,0 +1,91 @@
+package dev.convoy.client;
+
+import static dev.convoy.client.TransferCommands.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.KnownIssues;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The open bugs of import, backup and restore. */
+final class KnownTransferIssueTest {
+  private static TestCluster cluster;
+  private static SqlClient client;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    cluster = new TestCluster(1, 1);
+    client = cluster.connectAs(1, "convoy");
+  }
+
+  @AfterAll
+  static void stopCluster() throws SQLException {
+    client.close();
+    cluster.close();
+  }
+
+  @AfterEach
+  void clearCluster() throws SQLException {
+    TransferCommands.clearCluster(client);
+  }
+
+  @Test
+  void refusesTextOfAnUnknownCollation() throws Exception {
+    Path dump =
+        Files.writeString(
+            directory.resolve("dump.sql"), "CREATE TABLE public.cities (\n    name text\n);\n");
+    CommandResult result = runCommand(cluster, "import", dump);
+    KnownIssues.expectFailure(
+        "N15", () -> assertThat(result.output()).contains("--byte-order-text"));
+  }
+
+  @Test
+  void takesNoRowOfTextForAHeader() throws Exception {
+    Path file = Files.writeString(directory.resolve("cities.csv"), "Hamburg,DE\nLyon,FR\n");
+    boolean isComplete =
+        runCommand(cluster, "import", file).exitStatus() != 0
+            || client.queryRows("TABLE cities").size() == 2;
+    KnownIssues.expectFailure("E9", () -> assertThat(isComplete).isTrue());
+  }
+
+  @Test
+  void restoresACallThatALaterOverloadMakesAmbiguous() throws Exception {
+    CommandResult result =
+        restoreBackupOf(
+            """
+            CREATE SCHEMA tariff; CREATE FUNCTION tariff.get_fee(integer) RETURNS integer RETURN 1;
+            CREATE VIEW fees AS SELECT tariff.get_fee(1);
+            CREATE FUNCTION tariff.get_fee(integer, integer DEFAULT 0) RETURNS integer RETURN 2""");
+    assertThat(result.exitStatus()).as(result.output()).isNotEqualTo(1);
+    KnownIssues.expectFailure("N41", () -> assertThat(result.exitStatus()).isZero());
+  }
+
+  @Test
+  void restoresAKeyWhoseNameAndDefaultNameAreInUse() throws Exception {
+    CommandResult result =
+        restoreBackupOf(
+            """
+            CREATE TABLE lanes (id integer CONSTRAINT depots PRIMARY KEY);
+            CREATE TABLE stops (id integer CONSTRAINT lanes_pkey PRIMARY KEY); CREATE TABLE depots (id integer)""");
+    KnownIssues.expectFailure(
+        "backups-4", () -> assertThat(result.output()).doesNotContain("already exists"));
+  }
+
+  private CommandResult restoreBackupOf(String setupSql) throws SQLException {
+    client.execute(setupSql);
+    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
+    clearCluster();
+    return runCommand(cluster, "restore", "--directory", directory);
+  }
+}

@@ -1,0 +1,13 @@
+# backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot
+
+Found by independent test, backups-3.
+
+**Symptom.** The restored table repeated its ids.
+
+**Cause.** The position is read from the latest state, from which the drop had removed it.
+
+**Fix.** From cluster version 5 on, the metadata keeps the counters of at least the last 5,000 dropped sequences. Repeating the backup would never end under continuous drops.
+
+**Test.** `RestorableBackupTest.keepsThePositionOfASequenceThatIsDroppedAfterTheSnapshot`, and `SequenceCountersTest` for the limit.
+
+**Cost.** `SequenceCounter` has an appended component.
