@@ -243,7 +243,8 @@ final class TransactionLocks implements TableLocks {
     return holdsLock(new RelationLock(sequence.relationId(), LockMode.ACCESS_EXCLUSIVE))
         && context.getCommittedSchema().findRelation(sequence.relationId()).orElse(null)
             instanceof RelationDescriptor.Sequence committed
-        && committed.options().restartId() == sequence.options().restartId();
+        && committed.options().restartId() == sequence.options().restartId()
+        && !committed.options().equals(sequence.options());
   }
 
   @Override

@@ -31,10 +31,10 @@ public record SchemaVersions(CatalogContents snapshot, CatalogContents latest) {
         && relationId.map(this::isUnchanged).orElse(true);
   }
 
-  /** Returns whether {@code functionName} has the same overloads in both. */
-  public boolean areFunctionsUnchanged(String functionName) {
-    List<FunctionDescriptor> functions = snapshot.listFunctions(functionName);
-    return functions.size() == latest.listFunctions(functionName).size()
+  /** Returns whether {@code name} has the same overloads in both. */
+  public boolean areFunctionsUnchanged(CatalogContents.Name name) {
+    List<FunctionDescriptor> functions = listOverloads(snapshot, name);
+    return functions.size() == listOverloads(latest, name).size()
         && functions.stream().map(RelationDescriptor::relationId).allMatch(this::isUnchanged);
   }
 
@@ -72,6 +72,12 @@ public record SchemaVersions(CatalogContents snapshot, CatalogContents latest) {
                     .orElse(column),
             UnaryOperator.identity())
         .rewriteObject(object);
+  }
+
+  private static List<FunctionDescriptor> listOverloads(CatalogContents contents, CatalogContents.Name name) {
+    return contents.listFunctions(name.name()).stream()
+        .filter(function -> function.schema().equals(name.schema()))
+        .toList();
   }
 
   private boolean hasUnchangedLabels(EnumType type) {

@@ -167,14 +167,12 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
   }
 
   private void rejectDependentPolicies(List<RelationDescriptor> objects) {
-    for (TableDescriptor table : catalog.getTables()) {
-      for (RowSecurity security : catalog.listConstraints(table, RowSecurity.class)) {
-        for (RowPolicy policy : security.policies()) {
+    // A lookup of each table by its name would make the statement depend on all of them.
+    for (String schema : catalog.getTables().stream().map(TableDescriptor::schema).distinct().toList()) {
+      for (RelationDescriptor table : catalog.listMembers(schema)) {
+        for (RowPolicy policy : RowSecurity.of(table).policies()) {
           if (objects.stream().anyMatch(object -> policy.dependsOn(object.relationId()))
-              && catalog
-                  .findRelation(table.schema(), table.name())
-                  .filter(objects::contains)
-                  .isEmpty()) {
+              && !objects.contains(table)) {
             throw new SqlException(
                 SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                 "cannot drop a relation on which policy %s of table %s depends; use CASCADE to drop both"

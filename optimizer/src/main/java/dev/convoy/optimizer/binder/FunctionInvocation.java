@@ -49,15 +49,10 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
   }
 
   static List<FunctionDescriptor> listVisible(BindingContext context, QualifiedName name) {
-    List<FunctionDescriptor> functions = context.catalog.listFunctions(name.name());
-    if (functions.isEmpty()) {
-      return functions;
-    }
     Map<String, FunctionDescriptor> functionsBySignature = new LinkedHashMap<>();
     for (String schema :
         name.schema() == null ? context.searchPath.schemas() : List.of(name.schema())) {
-      functions.stream()
-          .filter(function -> function.schema().equals(schema))
+      context.catalog.listFunctions(schema, name.name())
           .forEach(function -> functionsBySignature.putIfAbsent(function.name(), function));
     }
     return List.copyOf(functionsBySignature.values());

@@ -140,7 +140,7 @@ final class TextNormalizer {
                               new NameQualifier.Edit(
                                   literal.end(),
                                   literal.end(),
-                                  "::" + ObjectReferences.formatType(type))));
+                                  "::" + ObjectReferences.formatType(TypeCoercion.removeModifiers(type)))));
             });
     return applyEdits(sql, edits);
   }

@@ -170,25 +170,48 @@ final class ErrorGroups {
   }
 
   /**
-   * A row with a failed key could belong to any group that agrees with it in the {@code keys} that
-   * cannot fail. Adds its error to the {@code results} of all those groups of {@code output}.
+   * A row with a failed key could belong to any group that agrees with it in its other {@code keys}.
+   * Adds its error to the {@code results} of all those groups of {@code output}.
    */
   private ErrorRelation spreadKeyErrors(
       ErrorRelation output, List<Column> keys, List<Column> results) {
-    Expression keyError = output.getFirstError(keys);
-    if (keyError.equals(NO_ERROR) || results.isEmpty()) {
+    List<Expression> keyErrors =
+        keys.stream().map(output::getError).filter(error -> !error.equals(NO_ERROR)).distinct().toList();
+    if (keyErrors.isEmpty() || results.isEmpty()) {
       return output;
     }
+    ErrorRelation spread = output;
+    List<Expression> multipleErrors = new ArrayList<>();
+    for (int index = 0; index < keyErrors.size(); index++) {
+      Expression error = keyErrors.get(index);
+      spread =
+          spreadError(
+              spread, error, keys.stream().filter(key -> !output.getError(key).equals(error)).toList(), results);
+      if (index > 0) {
+        multipleErrors.add(
+            Predicates.createGuarded(
+                Predicates.createIsNotNull(error), mergeErrors(keyErrors.subList(0, index))));
+      }
+    }
+    // A row with several failed keys is only known to agree in those that cannot fail.
+    return multipleErrors.isEmpty()
+        ? spread
+        : spreadError(
+            spread,
+            mergeErrors(multipleErrors),
+            keys.stream().filter(key -> output.getError(key).equals(NO_ERROR)).toList(),
+            results);
+  }
+
+  private ErrorRelation spreadError(
+      ErrorRelation output, Expression error, List<Column> partitionKeys, List<Column> results) {
     Projection groups = context.createProjection(output.plan());
-    AggregateCall call = context.createAggregate("min", groups.addColumn("error", keyError));
-    PlanNode plan =
-        new Window(
-            groups.build(),
-            keys.stream().filter(key -> !output.valueErrors().containsKey(key)).toList(),
-            List.of(),
-            List.of(createPartitionCall(call)));
+    AggregateCall call = context.createAggregate("min", groups.addColumn("error", error));
     return ErrorRelation.create(
-        plan, output.addError(results, call.output()), output.rowError(), context);
+        new Window(groups.build(), partitionKeys, List.of(), List.of(createPartitionCall(call))),
+        output.addError(results, call.output()),
+        output.rowError(),
+        context);
   }
 
   private static WindowCall createPartitionCall(AggregateCall call) {

@@ -120,6 +120,11 @@ public interface Catalog {
     return List.of();
   }
 
+  /** Returns the overloads of {@code name} in {@code schema}. Calls are resolved with this. */
+  default List<FunctionDescriptor> listFunctions(String schema, String name) {
+    return listFunctions(name).stream().filter(function -> function.schema().equals(schema)).toList();
+  }
+
   /** Returns the ids of the other tables that have a foreign key to {@code relationId}. */
   default List<Long> listReferencingIds(long relationId) {
     return List.of();

@@ -73,6 +73,11 @@ public interface ForwardingCatalog extends Catalog {
   }
 
   @Override
+  default List<FunctionDescriptor> listFunctions(String schema, String name) {
+    return catalog().listFunctions(schema, name);
+  }
+
+  @Override
   default List<Long> listReferencingIds(long relationId) {
     return catalog().listReferencingIds(relationId);
   }

@@ -50,9 +50,7 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
 
     public List<? extends RelationDescriptor> listObjects(Catalog catalog) {
       return isFunction
-          ? catalog.listFunctions(name).stream()
-              .filter(function -> function.schema().equals(schema))
-              .toList()
+          ? catalog.listFunctions(schema, name)
           : catalog
               .findRelation(schema, name)
               .filter(RelationDescriptor.TypeOrFunction.class::isInstance)

@@ -33,7 +33,7 @@ final class CatalogLookups implements ForwardingCatalog {
   private final StatementContext context;
   private final Catalog catalog;
   private final Set<CatalogContents.Name> names = new LinkedHashSet<>();
-  private final Set<String> functionNames = new LinkedHashSet<>();
+  private final Set<CatalogContents.Name> functionNames = new LinkedHashSet<>();
   private final Map<Long, String> namesByRelationId = new LinkedHashMap<>();
 
   CatalogLookups(StatementContext context) {
@@ -62,7 +62,7 @@ final class CatalogLookups implements ForwardingCatalog {
             names.stream()
                 .filter(name -> !versions.isNameUnchanged(name))
                 .map(CatalogContents.Name::name),
-            functionNames.stream().filter(name -> !versions.areFunctionsUnchanged(name)),
+            functionNames.stream().filter(name -> !versions.areFunctionsUnchanged(name)).map(CatalogContents.Name::name),
             Maps.filterKeys(namesByRelationId, id -> !versions.isUnchanged(id)).values().stream())
         .flatMap(Function.identity())
         .findFirst()
@@ -84,9 +84,11 @@ final class CatalogLookups implements ForwardingCatalog {
                 context.authorizer().getRoleName(),
                 schema -> catalog.findRelation(ObjectKind.NO_SCHEMA, schema).isEmpty())
             .schemas();
-    for (CatalogContents.Name name : List.copyOf(names)) {
-      if (path.schemas().contains(name.schema())) {
-        missingSchemas.forEach(schema -> names.add(new CatalogContents.Name(schema, name.name())));
+    for (Set<CatalogContents.Name> recorded : List.of(names, functionNames)) {
+      for (CatalogContents.Name name : List.copyOf(recorded)) {
+        if (path.schemas().contains(name.schema())) {
+          missingSchemas.forEach(schema -> recorded.add(new CatalogContents.Name(schema, name.name())));
+        }
       }
     }
   }
@@ -122,9 +124,9 @@ final class CatalogLookups implements ForwardingCatalog {
   }
 
   @Override
-  public List<FunctionDescriptor> listFunctions(String name) {
-    functionNames.add(name);
-    return catalog.listFunctions(name);
+  public List<FunctionDescriptor> listFunctions(String schema, String name) {
+    functionNames.add(new CatalogContents.Name(schema, name));
+    return catalog.listFunctions(schema, name);
   }
 
   @Override

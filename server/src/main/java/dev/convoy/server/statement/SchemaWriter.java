@@ -1,5 +1,7 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -224,6 +226,7 @@ public record SchemaWriter(StatementContext context) {
             .findRelationOfTable(alter.oldTable().tableId())
             .orElseThrow(
                 () -> CatalogContents.createConcurrentChangeFailure(alter.oldTable().name()));
+    List<TableConstraint> constraints = mergePolicies(alter, relation);
     if (changesColumn(alter, ColumnDescriptor::name)) {
       recordRemoval(alter.oldTable());
     }
@@ -249,7 +252,7 @@ public record SchemaWriter(StatementContext context) {
       transaction.alterTable(alter.newTable());
       createIndexes(alter.newTable(), rebuiltIndexes);
       new SequenceWriter(context).applyChanges(alter.newTable(), alter.sequences());
-      setConstraints(alter.newTable(), relation.constraints(), alter.constraints());
+      setConstraints(alter.newTable(), relation.constraints(), constraints);
     } else {
       // The snapshot still holds the old table.
       TableDescriptor table =
@@ -262,7 +265,7 @@ public record SchemaWriter(StatementContext context) {
                   unique.created().stream())
               .toList());
       new SequenceWriter(context).applyChanges(table, alter.sequences());
-      setConstraints(table, relation.constraints(), alter.constraints());
+      setConstraints(table, relation.constraints(), constraints);
       var _ =
           new RowWriter(context)
               .insertQuery(
@@ -277,6 +280,25 @@ public record SchemaWriter(StatementContext context) {
                   alter.computedOrdinals()::contains);
       context.residentTables().removeTable(alter.oldTable());
     }
+  }
+
+  /** Returns the constraints of {@code alter}, with the policies that it leaves unchanged as in {@code latest}. */
+  private List<TableConstraint> mergePolicies(BoundStatement.AlterTable alter, RelationDescriptor.Table latest) {
+    List<RowPolicy> boundPolicies = RowSecurity.of(getRelation(alter.oldTable())).policies();
+    List<RowPolicy> latestPolicies = RowSecurity.of(latest).policies();
+    if (boundPolicies.equals(latestPolicies)) {
+      return alter.constraints();
+    }
+    RowSecurity altered = RowSecurity.of(latest.withConstraints(alter.constraints()));
+    return altered
+        .withPolicies(
+            altered.policies().stream()
+                .flatMap(
+                    policy ->
+                        boundPolicies.contains(policy)
+                            ? latestPolicies.stream().filter(other -> other.name().equals(policy.name()))
+                            : Stream.of(policy)))
+        .replaceIn(alter.constraints());
   }
 
   private void createIndexes(TableDescriptor table, List<IndexDescriptor> indexes) {

@@ -209,6 +209,11 @@ public final class SystemCatalog implements Catalog {
   }
 
   @Override
+  public List<FunctionDescriptor> listFunctions(String schema, String name) {
+    return userCatalog.listFunctions(schema, name);
+  }
+
+  @Override
   public List<Long> listReferencingIds(long relationId) {
     return userCatalog.listReferencingIds(relationId);
   }

@@ -99,7 +99,7 @@ class ShardMapSqlTest {
 
   @Test
   void showsTheLoggedClusterVersion() {
-    String expected = Integer.toString(ClusterVersion.MIN_SUPPORTED.number());
+    String expected = Integer.toString(ClusterVersion.LATEST.number());
 
     assertThat(runStatements("SHOW convoy.cluster_version")).containsExactly(expected);
     assertThat(runStatements("SELECT current_setting('convoy.cluster_version')"))
