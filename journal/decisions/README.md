@@ -127,6 +127,7 @@
 - [Identifiers are cut in the statement's text](sql/identifier_length.md)
 - [json, jsonb, time and bytea](sql/json_time_and_bytea_types.md)
 - [Parser and binder](sql/parser_and_binder.md)
+- [Corrected results of functions, and the definitions that store them](sql/predicate_version_3.md)
 - [Recursive queries](sql/recursive_queries.md)
 - [Regular expressions](sql/regular_expressions.md)
 - [Resolving names in search_path](sql/search_path.md)
@@ -153,6 +154,7 @@
 - [Gaps in a subscription's stream](transfer/subscription_gaps.md)
 - [The identity of a subscribed row](transfer/subscription_row_identity.md)
 - [Subscriptions](transfer/subscriptions.md)
+- [Backups and restores verify what they rely on](transfer/verified_backups.md)
 
 ## Testing
 

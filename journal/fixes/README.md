@@ -10,6 +10,7 @@
 - [bounds-4: an OR of equalities compared all pairs if an operand could fail](optimizer/disjunction_with_failing_operands_bounds-4.md)
 - [reports-14: a domain check failed a query for a row that no outer row selects](optimizer/domain_check_of_unread_row_reports-14.md)
 - [optimizer-10: after an unread error, each level of nested `IN` doubled the plan](optimizer/error_columns_doubled_nested_in_optimizer-10.md)
+- [catalog-7: a failed key failed the partitions of another computed key](optimizer/error_of_other_partition_catalog-7.md)
 - [optimizer-11: an aggregate raised the error of a group that no outer row reads](optimizer/error_of_unread_group_optimizer-11.md)
 - [K17, suites-2: an operand of a correlation failed on rows that are never compared](optimizer/errors_of_outer_operands_K17.md)
 - [K16: the error of a stored WITH query that no row reads](optimizer/errors_of_stored_queries_K16.md)
@@ -30,13 +31,16 @@
 - [optimizer-4: ORDER BY ... DESC LIMIT 1 compared all pairs for a nullable column](optimizer/limit_with_nulls_first_optimizer-4.md)
 - [stress-10: a filter of 60,000 conjuncts ignored its timeout](optimizer/long_expressions_stress-10.md)
 - [An inner condition that fails for many unread rows is slow](optimizer/many_unread_errors_spools-10.md)
+- [optimizer-14: A null-safe equality matched an infinite timestamp with NULL](optimizer/null_safe_time_cast_optimizer-14.md)
 - [A filter on a column of NULLs failed with XX000](optimizer/null_statistics_connectors-1.md)
 - [optimizer-2, suspicions-4, suspicions-5: an aggregate was evaluated twice with different results](optimizer/order_dependent_aggregates_optimizer-2.md)
+- [optimizer-15: A view with an ordered aggregate differed from itself](optimizer/ordered_aggregate_with_ties_optimizer-15.md)
 - [A failing argument beside an inner and an outer condition compared all pairs](optimizer/outer_and_inner_condition_spools-9.md)
 - [binder-4: a condition on the outer row made an equality correlation catch the errors of unread rows](optimizer/outer_condition_catches_errors_binder-4.md)
 - [A protected division no longer reduced an outer join](optimizer/outer_join_below_scalar_filter_swaps-1.md)
 - [binder-12: a percentile with a condition on the outer row compared all pairs](optimizer/percentile_below_projections_binder-12.md)
 - [optimizer-13: three rewrites evaluated a reader's expression before a plain policy](optimizer/plain_policy_not_first_filter_optimizer-13.md)
+- [reports-13: The rewrites of prefix tests failed on `bytea`](optimizer/prefix_test_of_bytea_reports-13.md)
 - [optimizer-1: a grouped range join was wrong outside UTC](optimizer/range_join_time_zone_optimizer-1.md)
 - [binder-3: four range correlations compare all pairs of a key](optimizer/ranges_beside_failing_expressions_binder-3.md)
 - [scale-1: after a resharding, a remote plan read the wrong shard](optimizer/remote_plan_of_old_shard_count_scale-1.md)
@@ -45,11 +49,13 @@
 - [scale-4: a remote plan raised the error of an unread row](optimizer/remote_plan_without_error_columns_scale-4.md)
 - [answers-6: two lookups in one view aggregated the whole table](optimizer/repeated_view_reads_all_keys_answers-6.md)
 - [Replanning overflowed the stack](optimizer/replanning_cycle_plain-leads.md)
+- [optimizer-16: A streamed query returned groups twice after an unread error](optimizer/resumed_groups_repeat_optimizer-16.md)
 - [bounds-6: date arithmetic on a row that a join removes failed a large result](optimizer/returned_date_arithmetic_bounds-6.md)
 - [design-13: a reused plan called a user's function in place of a built-in one](optimizer/reused_plan_called_overload_design-13.md)
 - [optimizer-1: a reused plan replaced an expression by one of its settings](optimizer/reused_plan_replaced_expression_optimizer-1.md)
 - [optimizer-2: a reused plan took `current_user` from a custom setting](optimizer/reused_plan_replaced_role_optimizer-2.md)
 - [apps-2, apps-6: conjuncts above a view's filter with a scalar subquery](optimizer/scalar_filter_above_view_item_apps-2.md)
+- [optimizer-6: `setval` was called for a row whose condition had failed](optimizer/setval_for_failed_row_optimizer-6.md)
 - [binder-11: XX000 from a WITH query inside a subquery with several forms](optimizer/spool_shared_by_forms_binder-11.md)
 - [optimizer-5: a reader's subquery was merged into that of a policy](optimizer/subquery_merged_below_barrier_optimizer-5.md)
 - [A comparison with a correlated `max` of `numeric(19,4)` failed with XX000](optimizer/threshold_type_connectors-3.md)
@@ -61,6 +67,7 @@
 
 ## Execution
 
+- [design-2: Cached partial aggregates kept the old labels of an enum](execution/cached_enum_labels_design-2.md)
 - [recovery-11: adding a node made open cursors fail](execution/cursor_on_moved_replica_recovery-11.md)
 - [transactions-14: the cache returned a stale result after a rolled-back ADD COLUMN](execution/digest_of_rolled_back_column_transactions-14.md)
 - [A stream that was paused before its attempt started was never resumed](execution/early_frames_lost_resume.md)
@@ -179,6 +186,7 @@
 - [leads-13: accept-data-loss ignored the shards of the new map](recovery/accepted_loss_ignores_new_shards_leads-13.md)
 - [A follower acknowledged an entry whose write had failed](recovery/acknowledged_failed_write_blocks-1.md)
 - [N1: a cluster served an older backup although its sync records showed later commits](recovery/all_nodes_restored_N1.md)
+- [operator-8: a backup stored the outdated position of a sequence](recovery/backup_of_uncertain_sequence_operator-8.md)
 - [snapshot-1: a cancelled snapshot copy outlived its cancellation](recovery/cancelled_copy_snapshot-1.md)
 - [One start with a corrupt segment lost its table, although the file was repaired](recovery/checkpoint_without_replayed_write_repairs-1.md)
 - [audit-6: after a clean stop of five nodes, four wait for the fifth](recovery/clean_restart_waits_audit-6.md)
@@ -211,7 +219,9 @@
 - [survivors-2: after an upgrade, accept-data-loss discarded a surviving commit](recovery/loss_across_upgrade_survivors-2.md)
 - [survivors-1: after a fence, a shard's leader needed the metadata group for writes](recovery/loss_check_after_fence_survivors-1.md)
 - [ledger-1, ledger-5: a lost DROP deleted rows that were written after the recovery](recovery/lost_drop_ledger-1.md)
+- [operator-15: rows with a lost enum label took the next added one](recovery/lost_enum_label_operator-15.md)
 - [survivors-5: accept-data-loss emptied a rewritten table (partly open)](recovery/lost_rewrite_survivors-5.md)
+- [ledger-4: a deleted segment of a running replica stopped the truncation of its log](recovery/missing_mapped_segment_ledger-4.md)
 - [ledger-2: accept-data-loss committed a prefix of a transaction](recovery/partial_commit_after_loss_ledger-2.md)
 - [ledger-7: after a loss of metadata, an index was rebuilt from a lagging replica](recovery/read_before_loss_entry_ledger-7.md)
 - [N29: a repair deleted the last intact copy of a segment](recovery/repair_deletes_last_segment_N29.md)
@@ -219,6 +229,7 @@
 - [recover-6: thousands of calls of `confirm-disks` made every later write fail](recovery/repeated_confirmations_recover-6.md)
 - [snapshot-2: the files of a replaced snapshot were sent unchecked](recovery/replaced_snapshot_snapshot-2.md)
 - [K31: a replica never caught up](recovery/replica_never_caught_up_K31.md)
+- [operator-14: a resharding dropped the rows of a table whose first commits were lost](recovery/reshard_after_loss_drops_rows_operator-14.md)
 - [K1, K2: restored disks that look like a crash](recovery/restored_disks_K1.md)
 - [core-6, core-7: the record of a clean shutdown was trusted too much, and too briefly](recovery/restored_shutdown_record_core-6.md)
 - [assumptions-9: an interrupted copy of a snapshot failed at its next attempt](recovery/resumed_snapshot_copy_assumptions-9.md)
@@ -268,6 +279,7 @@
 - [A removed node answered queries with 72000](cluster/removed_node_snapshot_error.md)
 - [operator-19, tools-1, tools-7: `cluster start` started removed nodes](cluster/removed_node_started_operator-19.md)
 - [acks-1, acks-2: a 0.1.0 data node counted the wrong metadata members](cluster/replaced_metadata_members_acks-1.md)
+- [ledger-3: a replicated table of 14 MB failed a resharding to 64 shards](cluster/replicated_table_blocks_resharding_ledger-3.md)
 - [K67: the leader's id was parsed from an error message](cluster/retry_hints_K67.md)
 - [K34: rolling restarts without a warm-up overloaded the cluster](cluster/rolling_restart_without_warm_up_K34.md)
 - [The shutdown of a peer was reported as that of the caller's node](cluster/shutdown_of_a_peer_network-3.md)
@@ -281,7 +293,9 @@
 ## Catalog
 
 - [`ALTER TABLE` ran its actions in the written order](catalog/alter_table_action_order.md)
+- [design-10: a later write of a batch used a schema without `USAGE`](catalog/batch_skipped_schema_usage_design-10.md)
 - [design-6: another session's DROP DOMAIN ... CASCADE shifted the columns of a temporary table](catalog/cascade_into_temporary_table_design-6.md)
+- [catalog-5: a cascade restored the policies that its statement had removed](catalog/cascade_restored_policy_catalog-5.md)
 - [Each open transaction kept its own copy of the catalog](catalog/catalog_copies_stress-8.md)
 - [suites-6, suites-8, drivers-7, K23, K66: names, formats and messages](catalog/catalog_types_suites-6.md)
 - [templates-5: `ALTER DEFAULT PRIVILEGES` conflicted with new relations](catalog/default_privileges_conflict_templates-5.md)
@@ -293,16 +307,19 @@
 - [leads-7: ALTER DOMAIN ... ADD CHECK ignored the temporary tables of other sessions](catalog/domain_check_misses_temporary_row_leads-7.md)
 - [leads-9: a domain over a domain followed later changes of its base's default](catalog/domain_follows_base_default_leads-9.md)
 - [design-18: DROP SEQUENCE ... CASCADE always gave 40001 if a table used the sequence in two ways](catalog/drop_alters_table_twice_design-18.md)
+- [catalog-1: a `REPEATABLE READ` drop conflicted with that of an unrelated table](catalog/drop_beside_unrelated_drop_catalog-1.md)
 - [design-11: DROP OWNED ... CASCADE dropped a column of a subscribed table](catalog/drop_owned_changes_subscribed_table_design-11.md)
 - [migrations-5: a DROP without CASCADE removed a default or sequence that another transaction had attached](catalog/drop_removes_concurrent_default_migrations-5.md)
 - [clients-16: a new role sees the statements of a dropped role of the same name](catalog/dropped_role_statements_clients-16.md)
 - [stress-1: Columns of a large enum exhausted the heap of all nodes](catalog/enum_columns_heap_stress-1.md)
 - [stress-4: Many constants of an enum exhausted the heap](catalog/enum_constants_heap_stress-4.md)
+- [catalog-2: a function of another schema caused 40001](catalog/function_of_other_schema_catalog-2.md)
 - [Plans and errors showed values that a role could not select](catalog/hidden_values_clients-9.md)
 - [SQLAlchemy could not reflect a table with an index](catalog/index_reflection_connectors-5.md)
 - [values-7: a key on a json column was accepted, and then pg_index raised XX000](catalog/json_index_breaks_catalog_values-7.md)
 - [design-21: RENAME VALUE missed a definition that an open transaction had created](catalog/label_rename_misses_open_definition_design-21.md)
 - [The message of 53200 showed a hidden value](catalog/memory_error_values_orm-8.md)
+- [access-16: a new default redirected stored calls to an older overload](catalog/new_default_captured_calls_access-16.md)
 - [K46: the superuser's old password works on the HTTP port of a node that is not up](catalog/old_password_on_http_K46.md)
 - [leads-14: Open transactions with schema changes exhausted the heap together](catalog/open_schema_changes_heap_leads-14.md)
 - [apps-4: SQLAlchemy could not create a reflected table with an index](catalog/operator_classes_apps-4.md)
@@ -313,7 +330,9 @@
 - [clients-7, clients-10: pipelined inserts ignore schema changes and `REVOKE`](catalog/pipeline_catalog_clients-7.md)
 - [design-9: the newest policy was bound with the functions of an old snapshot](catalog/policy_bound_in_old_snapshot_design-9.md)
 - [access-2: below a view, the function of a policy ran as the view's owner](catalog/policy_function_below_view_access-2.md)
+- [access-13: a policy's subquery needed `USAGE` on the schema of its table](catalog/policy_subquery_needed_usage_access-13.md)
 - [dialect-3: a primary key does not keep its name](catalog/primary_key_names_dialect-3.md)
+- [access-4: `pg_has_role` ignored a `REVOKE` under `REPEATABLE READ`](catalog/privilege_functions_ignored_revoke_access-4.md)
 - [design-1: a superuser's `REFRESH` ran the owner's query with its own privileges](catalog/refresh_as_superuser_design-1.md)
 - [access-18: a superuser's `REFRESH` let a role read `convoy_index`](catalog/refresh_read_index_storage_access-18.md)
 - [access-8: `REFRESH` read a schema without `USAGE`](catalog/refresh_without_schema_usage_access-8.md)
@@ -322,11 +341,14 @@
 - [design-5: renaming a function or type changed the meaning of views, policies and bodies](catalog/rename_changes_implied_names_design-5.md)
 - [design-17: a rewrite failed on a NOT VALID check of another column's domain](catalog/rewrite_checks_not_valid_domain_design-17.md)
 - [stress-6: Renaming a schema with thousands of tables stopped the cluster](catalog/schema_rename_policy_check_stress-6.md)
+- [catalog-3: a rollback undid `setval` after `OWNED BY`](catalog/setval_after_owned_by_catalog-3.md)
 - [design-16: stored definitions missed some references](catalog/stored_texts_miss_references_design-16.md)
+- [access-9: after `SET ROLE`, a session still changed subscriptions](catalog/subscription_statement_as_login_role_access-9.md)
 - [A user's table replaced a catalog view](catalog/table_hides_catalog_view_leads-14.md)
 - [DROP INDEX for a temporary table dropped a permanent index](catalog/temporary_index_names_orm-6.md)
 - [reports-1: after a text column became an enum, its checks and indexes did not follow RENAME VALUE](catalog/text_to_enum_keeps_literals_reports-1.md)
 - [design-15: ALTER COLUMN TYPE read the literals of defaults and checks as values of the new type](catalog/type_change_reads_literals_again_design-15.md)
+- [catalog-4: a type change rounded a default to the old scale](catalog/type_change_rounded_default_catalog-4.md)
 - [acks-4: a former leader took a password that was never committed](catalog/uncommitted_password_acks-4.md)
 - [backups-12: after an upgrade, a view over a user's table named pg_locks read the catalog relation](catalog/upgraded_view_reads_catalog_backups-12.md)
 - [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
@@ -345,22 +367,35 @@
 - [The schema of a column reference was ignored](sql/column_with_schema_plain-3.md)
 - [A constant expression that is a grouping key was NULL inside other items](sql/constant_grouping_key_apps-7.md)
 - [`CREATE TABLE AS` dropped a cast to the derived type](sql/created_table_ignores_cast_plain-2.md)
+- [batches-6: A single-row `INSERT` evaluated `currval` before the default of an earlier column](sql/currval_precedes_default_batches-6.md)
 - [apps-5: date($1) selected another day](sql/date_of_parameter_apps-5.md)
 - [values-4, values-7, K12, K13: templates of `to_char`, `to_date` and `to_timestamp`](sql/date_templates_values-4.md)
+- [leads-8: `json_agg(DISTINCT row)` kept equal rows, and `time[]` had a time for infinity](sql/distinct_json_rows_leads-8.md)
+- [values-5: `jsonb_agg(DISTINCT t)` sorted `timestamptz` values by their text](sql/distinct_json_times_values-5.md)
 - [suites-3: a subquery did not match the same one in GROUP BY](sql/equal_subqueries_in_group_by_suites-3.md)
 - [values-6, values-10, optimizer-6, suites-4: floating-point results in another order of operations](sql/floating_point_order_values-6.md)
+- [user-9: Four differences in casts, whole rows and collations](sql/four_differences_in_casts_user-9.md)
 - [drivers-7: long identifiers, and the names of `regclass` values](sql/identifiers_and_regclass_names_drivers-7.md)
 - [The schema of a type, function or operator was ignored](sql/ignored_schemas_upgrades-2.md)
 - [A grouping key inside `BETWEEN` or an implicit cast was not recognized](sql/implicit_grouping_keys_connectors-leads.md)
+- [reports-9: An incomplete Unicode escape lost its backslash](sql/incomplete_unicode_escape_reports-9.md)
+- [reports-6: Grouping sets merged a function that returns its argument with that column](sql/inlined_grouping_key_reports-6.md)
 - [`DISTINCT ON` with `ORDER BY` ignored the order of its subquery](sql/inner_order_breaks_ties_dialect-1.md)
 - [Windows over a sorted view lost its order, or failed](sql/input_order_in_windows_plain-5.md)
+- [values-1: The JSON functions with several columns evaluated their argument for each](sql/json_argument_evaluated_per_column_values-1.md)
+- [assumptions-13: A JSON escape accepted characters that are not hexadecimal digits](sql/json_escape_digits_assumptions-13.md)
+- [reports-5: The JSON of a table's row had the names of a column alias list](sql/json_keys_from_alias_list_reports-5.md)
+- [values-4: `jsonb_to_record` misread fields for domains and nested arrays](sql/json_record_field_types_values-4.md)
 - [stress-5: jsonb functions stored documents that no input accepted](sql/jsonb_depth_stress-5.md)
 - [stress-7: The input of large jsonb arrays filled the heap](sql/jsonb_input_memory_stress-7.md)
 - [templates-3: a date after 294000 failed comparisons with timestamps](sql/late_date_operands_templates-3.md)
 - [LIMIT did not spare sessions from pg_terminate_backend in WITH, UNION ALL or WHERE (cursors-9)](sql/limit_above_side_effects_cursors-9.md)
 - [K22, K36: numerics at their limits](sql/limits_of_numeric_K22.md)
 - [reports-16: a write that abandoned its local plan called nextval twice for its rows](sql/local_plan_draws_twice_reports-16.md)
+- [user-6: `nextval` ignored the `ORDER BY` of a subquery](sql/nextval_ignores_order_by_user-6.md)
 - [values-2, clients-13: `nullif` of a `char(n)` column fails with XX000](sql/nullif_of_char_values-2.md)
+- [values-8: The alias of a function with rows of one column was that column](sql/one_column_row_values-8.md)
+- [values-3: Under `C.utf8`, `ILIKE` kept the padding of a `char(n)` pattern](sql/padded_ilike_pattern_values-3.md)
 - [design-14: a parameter of a domain type was not checked](sql/parameter_of_domain_not_checked_design-14.md)
 - [Five silent differences of the parser and binder](sql/parser_differences_plain-6.md)
 - [reports-8: a policy whose whole condition is a scalar subquery was a syntax error](sql/policy_that_is_one_subquery_reports-8.md)
@@ -372,10 +407,16 @@
 - [access-5, access-7, templates-1: a repeated time literal breaks a view, and with it a restore](sql/repeated_time_literal_access-5.md)
 - [`pg_terminate_backend` in a condition ends sessions that PostgreSQL spares](sql/side_effects_in_conditions_swaps-4.md)
 - [Functions with side effects were called for the wrong rows](sql/side_effects_of_functions_orm-2.md)
+- [values-6: Six differences in domains, collations, `json` and `time`](sql/six_differences_in_values_values-6.md)
 - [reports-3: DO NOTHING dropped an invalid row that repeated a unique key of its statement](sql/skipped_duplicate_not_checked_reports-3.md)
+- [reports-4: `alias.*` of a scalar function was a row](sql/star_of_scalar_function_reports-4.md)
 - [suites-1: a text search ignores `statement_timeout`](sql/text_search_suites-1.md)
+- [reports-12: Three valid statements failed](sql/three_spurious_errors_reports-12.md)
+- [values-2: A `RANGE` frame over `time` counted the days of its offset](sql/time_frame_with_days_values-2.md)
 - [values-1, leads-18, suites-5, K11: text becomes another date, time or interval](sql/time_input_values-1.md)
 - [transactions-9, stress-11: dates outside their range are stored, or end a connection](sql/time_ranges_transactions-9.md)
+- [reports-10: A cast of text to an array of a `varchar(n)` domain truncated the elements](sql/truncated_domain_elements_reports-10.md)
+- [user-7: A parameter that was cast to a domain over `varchar(n)` was truncated](sql/truncated_domain_parameter_user-7.md)
 - [Two invalid statements were accepted](sql/unchecked_statements_cursors-leads.md)
 - [A run of `UNION` skipped the types of its first operands](sql/union_types_connectors-leads.md)
 - [An upsert checked `NOT NULL` for rows that its query excludes](sql/upsert_checks_excluded_rows_plain-1.md)
@@ -392,15 +433,19 @@
 - [K69: a batch reports a duplicate key for its last statement](clients/batch_errors_K69.md)
 - [batches-9: A batch of a statement with many constants exhausted the heap](clients/batch_of_large_statements_batches-9.md)
 - [The large batch of a killed client committed later](clients/closed_client_batch_orm-7.md)
+- [wire-4: `COPY FROM` dropped or changed four kinds of input](clients/copy_changes_input_wire-4.md)
 - [drivers-6: `COPY` differed from PostgreSQL](clients/copy_differences_drivers-6.md)
 - [wire-3: COPY gave serial values out of input order](clients/copy_permutes_serial_values_wire-3.md)
 - [`FETCH` raises the error of a later row](clients/cursor_read_ahead_drivers-leads.md)
 - [Cursors over small results exhausted the heap](clients/cursor_rows_orm-11.md)
 - [Two leads: Describe resolves a schema change, and the parameter `'now'` is the wall clock](clients/describe_and_now_drivers-leads.md)
+- [wire-14: Eight small differences from PostgreSQL](clients/eight_earlier_leads_wire-14.md)
 - [history-2, history-6, transactions-1, clients-2, drivers-3: a write commits, and then fails](clients/error_after_commit_history-2.md)
 - [history-4, transactions-11: a cursor skips rows after a failed `FETCH`](clients/failed_cursor_history-4.md)
 - [clients-18, transactions-13: `FETCH 0` returns no row](clients/fetch_zero_clients-18.md)
+- [wire-5: Five differences in prepared statements, parameters, settings and cursors](clients/five_session_differences_wire-5.md)
 - [The query of an idle cursor ran past statement_timeout](clients/idle_cursor_timeout_orm-4.md)
+- [reports-11: `bytea_output = escape` had no effect](clients/ignored_bytea_output_reports-11.md)
 - [clients-15: a late timeout fails the next statement](clients/late_timeout_clients-15.md)
 - [Malformed binary numerics and arrays were accepted](clients/malformed_binary_values.md)
 - [Three leads: suspended portals, removed nodes, arrays of wide numerics](clients/portals_logins_numerics_orm-leads.md)
@@ -416,6 +461,7 @@
 - [Savepoints exhausted the heap](clients/savepoint_memory_orm-1.md)
 - [clients-17: a second Execute of a finished write is acknowledged](clients/second_execute_clients-17.md)
 - [The limit of session memory refused small sessions (cursors-1, cursors-2) and pgjdbc's rollback (cursors-7)](clients/session_memory_limits_cursors-1.md)
+- [wire-2: A suspended `FETCH` lost rows](clients/suspended_fetch_loses_rows_wire-2.md)
 - [apps-9: a result does not name the table of a column](clients/table_of_a_result_column_apps-9.md)
 - [A command failed if one of its hosts was unavailable](clients/unavailable_host_cursors-leads.md)
 - [At 10,000 prepared statements, a client could not roll back](clients/unnamed_statement_limit_orm-10.md)
@@ -423,12 +469,16 @@
 ## Transfer
 
 - [A backup omitted the memberships of `convoy`](transfer/administrator_memberships_in_backups.md)
+- [access-3: `backup` called another role's functions as the superuser](transfer/backup_calls_overloads_access-3.md)
 - [recover-2: a stalled `backup` corrupted the backup that `--resume` had finished](transfer/backup_directory_lock_recover-2.md)
+- [operator-4: a backup that was taken during a failing index build could not be restored](transfer/backup_of_a_failing_index_operator-4.md)
 - [A backup had the privileges of a later moment](transfer/backup_privileges_operator-10.md)
 - [upgrades-3: `backup --resume` refused a backup whose first host had restarted](transfer/backup_resume_upgrades-3.md)
+- [operator-9: after one backup on a clock that was ahead, `--to-time` restored an older backup](transfer/backup_time_after_a_wrong_clock_operator-9.md)
 - [backups-15: a backup under a default role omitted roles and privileges](transfer/backup_with_default_role_backups-15.md)
 - [assumptions-6: a box default was cut at its first comma](transfer/box_default_truncated_assumptions-6.md)
 - [operator-7: U+FEFF was removed from a first value](transfer/byte_order_mark_operator-7.md)
+- [operator-3: `restore --table` reused a sequence whose cached values were restored ids](transfer/cached_values_of_a_shared_sequence_operator-3.md)
 - [wire-7: a cancelled subscription statement committed, or left its slot](transfer/cancelled_subscription_statement_wire-7.md)
 - [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
@@ -437,22 +487,37 @@
 - [subscriptions-8: half of a transaction showed while it waited for a standby](transfer/commit_waits_for_standby_subscriptions-8.md)
 - [N11: a composite value in text_columns was outdated after ALTER TYPE](transfer/composite_text_outdated_N11.md)
 - [`import` ran out of a node's memory on a dump with conflict clauses](transfer/conflict_dump_memory_repairs-4.md)
+- [operator-1: a restore that was continued after an accepted loss lacked rows](transfer/continued_restore_after_loss_operator-1.md)
+- [operator-2: a continued restore mixed two backups with one number](transfer/continued_restore_of_another_backup_operator-2.md)
 - [leads-10: a copy and the source's commits waited for each other](transfer/copy_deadlocks_with_synchronous_commit_leads-10.md)
 - [subscriptions-19: a copy committed without another table's schema change](transfer/copy_skips_schema_change_subscriptions-19.md)
 - [wire-1: a subscription's copy removed a leading U+FEFF](transfer/copy_strips_byte_order_mark_wire-1.md)
 - [subscriptions-20: a linguistic default collation was accepted silently](transfer/default_collation_accepted_subscriptions-20.md)
+- [N15: `import` ignored the default collation of the dumped database](transfer/default_collation_of_a_dump_N15.md)
+- [operator-12: a stored value that failed its domain's check failed a logical restore](transfer/domain_check_fails_restore_operator-12.md)
+- [design-12: a domain whose default returns the domain failed each restore](transfer/domain_default_cycle_design-12.md)
 - [subscriptions-13: dropping a partition or a column during a copy failed the subscription](transfer/drop_during_copy_fails_subscriptions-13.md)
 - [Dumps with catalog types, typed tables and domains](transfer/dump_catalog_types_and_typed_tables.md)
 - [`import` took a complete dump for a truncated one](transfer/dump_without_settings_swaps-6.md)
+- [backups-7: a table answered as empty at the start of a repository restore](transfer/empty_table_before_restore_backups-7.md)
+- [backups-14: a repository restore gave a materialized view's rows other enum labels](transfer/enum_keys_of_a_view_backups-14.md)
 - [operator-9: `import` committed, and then exited with 1](transfer/failure_after_commit_operator-9.md)
+- [backups-17: a restore continued one whose table was gone, and restored nothing](transfer/finished_restore_state_backups-17.md)
 - [assumptions-2: a key with a generated column matched another row](transfer/generated_key_changes_wrong_row_assumptions-2.md)
 - [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)
+- [backups-4: an identity whose sequence had another type failed each restore](transfer/identity_sequence_type_backups-4.md)
+- [user-3: `import` dropped a default that reads a custom setting](transfer/import_drops_setting_default_user-3.md)
 - [`import` made a text column of accountants' numbers](transfer/import_formatted_numbers.md)
 - [upgrades-5: `import` of a pipe dropped its first rows](transfer/import_from_pipe_upgrades-5.md)
+- [operator-6: `import` exited with 0 after a failed `setval`](transfer/import_ignores_failed_setval_operator-6.md)
 - [user-1: import changed the values of domain columns](transfer/import_into_domains_user-1.md)
 - [user-4: import dropped parts of a `time` value](transfer/import_of_times_user-4.md)
+- [user-10: `import` left out a function that returns `SETOF` a table](transfer/import_omits_setof_function_user-10.md)
 - [`import` refused a CSV file whose first line is `""`](transfer/import_quoted_empty_first_line.md)
+- [user-2: after `import` left out a function, its calls used another overload](transfer/import_rebinds_overload_user-2.md)
+- [operator-5: an import set a live sequence back](transfer/import_rewinds_a_sequence_operator-5.md)
 - [leads-4: import trimmed `bytea` and `json` values](transfer/import_trimmed_bytes_leads-4.md)
+- [access-6: imported views showed the rows that policies had hidden](transfer/imported_view_bypasses_policies_access-6.md)
 - [Two kinds of imported view gave other answers](transfer/imported_views_with_other_answers.md)
 - [assumptions-4: an incomplete listing restored an older backup](transfer/incomplete_listing_assumptions-4.md)
 - [N10: a parent by INHERITS lacked its children's rows](transfer/inherits_parent_N10.md)
@@ -460,8 +525,10 @@
 - [assumptions-5: a deleted duplicate replaced a live row](transfer/key_dropped_and_added_assumptions-5.md)
 - [K59: a backup with a catalog above 16 MiB could not be restored](transfer/large_catalog_restore_K59.md)
 - [upgrades-9: `import` failed on a large table of a `pg_dump --inserts` file](transfer/large_dump_of_inserts_upgrades-9.md)
+- [backups-8: a table's owner read hidden rows during a restore](transfer/late_forced_row_security_backups-8.md)
 - [answers-3: `import` removed a leading space](transfer/leading_space_answers-3.md)
 - [assumptions-10: an incomplete listing was not requested again](transfer/listing_not_retried_assumptions-10.md)
+- [assumptions-12: a locale with other digits made backups unrestorable](transfer/locale_digits_assumptions-12.md)
 - [assumptions-16: each retry left a backend waiting for a lock](transfer/lock_wait_leaks_backends_assumptions-16.md)
 - [operator-8: the first row became the header](transfer/lost_first_row_operator-8.md)
 - [operator-12, leads-11: dumps were misread](transfer/misread_dumps_operator-12.md)
@@ -469,6 +536,9 @@
 - [subscriptions-10: a partition that was created, filled and truncated kept its rows](transfer/new_partition_truncated_subscriptions-10.md)
 - [wire-8: a slot that was created again after a failover was accepted](transfer/new_slot_after_failover_wire-8.md)
 - [subscriptions-14: a new table of a publication was not listed as ignored](transfer/new_table_not_listed_subscriptions-14.md)
+- [backups-6: a repository restore kept the OIDs in `regclass` columns](transfer/oids_in_a_repository_backups-6.md)
+- [N19: a restore granted the default privileges of an old backup in all schemas](transfer/old_default_privileges_N19.md)
+- [backups-5: a materialized view that was left out failed the restore](transfer/omitted_materialized_view_backups-5.md)
 - [tools-6: `import` omitted rows that were not empty](transfer/omitted_rows_tools-6.md)
 - [bounds-7: a backup with an overflowing index predicate could not be restored](transfer/overflowing_index_predicate_bounds-7.md)
 - [wire-6: a transaction that overlapped CREATE SUBSCRIPTION changed the subscribed table](transfer/overlapping_transaction_changes_table_wire-6.md)
@@ -487,25 +557,36 @@
 - [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)
 - [subscriptions-2: a replaced and renamed column was NULL for good](transfer/replaced_column_is_null_subscriptions-2.md)
 - [subscriptions-15: a replaced enum kept its removed labels](transfer/replaced_enum_keeps_labels_subscriptions-15.md)
+- [operator-10: a restore gave the administrator's objects to the restoring superuser](transfer/restore_changes_owner_operator-10.md)
 - [K59, K61: what `restore` still refuses](transfer/restore_limits_K59.md)
 - [operator-4, operator-18: default settings stopped `restore` and `backup`](transfer/restore_obeys_settings_operator-4.md)
 - [wire-9: a restore of the source that undid only DDL went unnoticed](transfer/restore_undoes_column_wire-9.md)
 - [operator-5: `restore` gave a revoked table back to a role](transfer/restore_widens_privileges_operator-5.md)
 - [access-19: a restored table got the default privileges of its schema](transfer/restore_with_schema_defaults_access-19.md)
+- [operator-13: a cluster without the schema `public` could not restore a table](transfer/restore_without_public_operator-13.md)
 - [backups-2: a restored function read the tables of its definer's schema](transfer/restored_function_path_backups-2.md)
+- [N8: backups reused a corrupt pack](transfer/reused_corrupt_pack_N8.md)
 - [assumptions-7: an update through a root without an identity failed](transfer/root_without_identity_assumptions-7.md)
 - [operator-2, operator-17, K25: types that did not hold the values](transfer/rounded_later_files_operator-2.md)
+- [operator-11: a logical `restore --table` rounded the rows of a materialized view](transfer/rounded_view_rows_operator-11.md)
 - [backups-1: restored rows had the ids of new ones](transfer/row_ids_after_file_restore_backups-1.md)
+- [assumptions-11: a schedule replaced that of the same bucket on another server](transfer/schedules_of_two_servers_assumptions-11.md)
 - [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
+- [backups-9: a user's `setval` took the calls of a restore](transfer/setval_overload_backups-9.md)
 - [subscriptions-6: a source renamed the labels of other tables](transfer/shared_enum_label_renamed_subscriptions-6.md)
 - [`import` dropped a row of empty strings and a trailing comma, and rounded intervals](transfer/small_import_changes_upgrades-12.md)
 - [wire-12: a source in WIN1252 sorted differently](transfer/source_encoding_order_wire-12.md)
 - [assumptions-14: sslrootcert was ignored with sslmode=require](transfer/sslrootcert_ignored_assumptions-14.md)
 - [leads-3: a large dump lost the rows with a known foreign key value](transfer/staged_import_and_foreign_keys_leads-3.md)
 - [nonces-1, nonces-4: a staged import differed from a direct one](transfer/staged_import_nonces-1.md)
+- [assumptions-15: a stalled upload over HTTPS never ended](transfer/stalled_tls_upload_assumptions-15.md)
 - [access-1: a subscription called another role's function as the superuser](transfer/subscription_calls_overload_access-1.md)
 - [wire-13: a subscription missed two renames](transfer/subscription_misses_renames_wire-13.md)
+- [A message that failed had dropped a subscription](transfer/subscription_statement_in_failed_message.md)
 - [operator-3: day and month were swapped](transfer/swapped_day_and_month_operator-3.md)
+- [backups-10: `restore --table` added a check to the cluster's domain](transfer/table_restore_changes_domain_backups-10.md)
+- [backups-11: `restore --table` omitted what a function needs](transfer/table_restore_omits_sequence_backups-11.md)
+- [backups-16: `restore --table` failed for an owned sequence that no default uses](transfer/table_restore_unused_sequence_backups-16.md)
 - [assumptions-8: transaction_timeout repeated a copy without end](transfer/transaction_timeout_repeats_copy_assumptions-8.md)
 - [subscriptions-1: the subscriber truncated another local table after a client's rename](transfer/truncate_of_other_local_table_subscriptions-1.md)
 - [assumptions-3: the copy had rows that the stream never changed](transfer/two_publications_stale_rows_assumptions-3.md)
@@ -516,6 +597,7 @@
 - [leads-16: a backup succeeded, but was not listed](transfer/unlisted_backup_leads-16.md)
 - [operator-6 (a, c): definitions that `restore` could not parse](transfer/unparsable_definitions_operator-6.md)
 - [operator-14 (a, b), K61: values that a backup could not restore](transfer/unrestorable_values_operator-14.md)
+- [backups-13: a repository restore left out the definitions that an upgrade had kept](transfer/upgraded_definitions_in_a_repository_backups-13.md)
 - [leads-9: `--upsert` kept the older value](transfer/upsert_order_leads-9.md)
 - [answers-1: `--upsert` refused a file without a `NOT NULL` column](transfer/upsert_required_column_answers-1.md)
 - [user-5: `import --upsert` failed for tables with further keys](transfer/upsert_with_other_keys_user-5.md)

@@ -52,7 +52,8 @@ final class UnrelatedChangeTest {
   @Test
   void keepsSetvalAfterTheRollbackOfARename() throws SQLException {
     client.execute("CREATE SEQUENCE numbers");
-    client.execute("BEGIN; ALTER SEQUENCE numbers RENAME TO ids; SELECT setval('ids', 70); ROLLBACK");
+    client.execute(
+        "BEGIN; ALTER SEQUENCE numbers RENAME TO ids; SELECT setval('ids', 70); ROLLBACK");
     assertThat(client.queryValue("SELECT nextval('numbers')")).isEqualTo("71");
   }
 
@@ -60,7 +61,8 @@ final class UnrelatedChangeTest {
   void keepsTheDigitsOfADefault() throws SQLException {
     client.execute("CREATE TABLE fees (fee numeric(4, 1) DEFAULT '2.25')");
     client.execute("ALTER TABLE fees ALTER fee TYPE numeric(6, 3)");
-    assertThat(client.queryValue("INSERT INTO fees DEFAULT VALUES RETURNING fee")).isEqualTo("2.250");
+    assertThat(client.queryValue("INSERT INTO fees DEFAULT VALUES RETURNING fee"))
+        .isEqualTo("2.250");
   }
 
   @Test

@@ -74,7 +74,8 @@ public record SchemaVersions(CatalogContents snapshot, CatalogContents latest) {
         .rewriteObject(object);
   }
 
-  private static List<FunctionDescriptor> listOverloads(CatalogContents contents, CatalogContents.Name name) {
+  private static List<FunctionDescriptor> listOverloads(
+      CatalogContents contents, CatalogContents.Name name) {
     return contents.listFunctions(name.name()).stream()
         .filter(function -> function.schema().equals(name.schema()))
         .toList();

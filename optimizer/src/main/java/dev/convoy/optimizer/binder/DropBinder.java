@@ -168,7 +168,8 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
 
   private void rejectDependentPolicies(List<RelationDescriptor> objects) {
     // A lookup of each table by its name would make the statement depend on all of them.
-    for (String schema : catalog.getTables().stream().map(TableDescriptor::schema).distinct().toList()) {
+    for (String schema :
+        catalog.getTables().stream().map(TableDescriptor::schema).distinct().toList()) {
       for (RelationDescriptor table : catalog.listMembers(schema)) {
         for (RowPolicy policy : RowSecurity.of(table).policies()) {
           if (objects.stream().anyMatch(object -> policy.dependsOn(object.relationId()))

@@ -52,7 +52,9 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     Map<String, FunctionDescriptor> functionsBySignature = new LinkedHashMap<>();
     for (String schema :
         name.schema() == null ? context.searchPath.schemas() : List.of(name.schema())) {
-      context.catalog.listFunctions(schema, name.name())
+      context
+          .catalog
+          .listFunctions(schema, name.name())
           .forEach(function -> functionsBySignature.putIfAbsent(function.name(), function));
     }
     return List.copyOf(functionsBySignature.values());

@@ -140,7 +140,9 @@ final class TextNormalizer {
                               new NameQualifier.Edit(
                                   literal.end(),
                                   literal.end(),
-                                  "::" + ObjectReferences.formatType(TypeCoercion.removeModifiers(type)))));
+                                  "::"
+                                      + ObjectReferences.formatType(
+                                          TypeCoercion.removeModifiers(type)))));
             });
     return applyEdits(sql, edits);
   }

@@ -170,13 +170,17 @@ final class ErrorGroups {
   }
 
   /**
-   * A row with a failed key could belong to any group that agrees with it in its other {@code keys}.
-   * Adds its error to the {@code results} of all those groups of {@code output}.
+   * A row with a failed key could belong to any group that agrees with it in its other {@code
+   * keys}. Adds its error to the {@code results} of all those groups of {@code output}.
    */
   private ErrorRelation spreadKeyErrors(
       ErrorRelation output, List<Column> keys, List<Column> results) {
     List<Expression> keyErrors =
-        keys.stream().map(output::getError).filter(error -> !error.equals(NO_ERROR)).distinct().toList();
+        keys.stream()
+            .map(output::getError)
+            .filter(error -> !error.equals(NO_ERROR))
+            .distinct()
+            .toList();
     if (keyErrors.isEmpty() || results.isEmpty()) {
       return output;
     }
@@ -186,7 +190,10 @@ final class ErrorGroups {
       Expression error = keyErrors.get(index);
       spread =
           spreadError(
-              spread, error, keys.stream().filter(key -> !output.getError(key).equals(error)).toList(), results);
+              spread,
+              error,
+              keys.stream().filter(key -> !output.getError(key).equals(error)).toList(),
+              results);
       if (index > 0) {
         multipleErrors.add(
             Predicates.createGuarded(

@@ -122,7 +122,9 @@ public interface Catalog {
 
   /** Returns the overloads of {@code name} in {@code schema}. Calls are resolved with this. */
   default List<FunctionDescriptor> listFunctions(String schema, String name) {
-    return listFunctions(name).stream().filter(function -> function.schema().equals(schema)).toList();
+    return listFunctions(name).stream()
+        .filter(function -> function.schema().equals(schema))
+        .toList();
   }
 
   /** Returns the ids of the other tables that have a foreign key to {@code relationId}. */

@@ -62,7 +62,9 @@ final class CatalogLookups implements ForwardingCatalog {
             names.stream()
                 .filter(name -> !versions.isNameUnchanged(name))
                 .map(CatalogContents.Name::name),
-            functionNames.stream().filter(name -> !versions.areFunctionsUnchanged(name)).map(CatalogContents.Name::name),
+            functionNames.stream()
+                .filter(name -> !versions.areFunctionsUnchanged(name))
+                .map(CatalogContents.Name::name),
             Maps.filterKeys(namesByRelationId, id -> !versions.isUnchanged(id)).values().stream())
         .flatMap(Function.identity())
         .findFirst()
@@ -87,7 +89,8 @@ final class CatalogLookups implements ForwardingCatalog {
     for (Set<CatalogContents.Name> recorded : List.of(names, functionNames)) {
       for (CatalogContents.Name name : List.copyOf(recorded)) {
         if (path.schemas().contains(name.schema())) {
-          missingSchemas.forEach(schema -> recorded.add(new CatalogContents.Name(schema, name.name())));
+          missingSchemas.forEach(
+              schema -> recorded.add(new CatalogContents.Name(schema, name.name())));
         }
       }
     }

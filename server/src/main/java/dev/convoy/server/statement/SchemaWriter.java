@@ -1,7 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
-import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -15,7 +13,9 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.CommentKeys;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
@@ -282,8 +282,12 @@ public record SchemaWriter(StatementContext context) {
     }
   }
 
-  /** Returns the constraints of {@code alter}, with the policies that it leaves unchanged as in {@code latest}. */
-  private List<TableConstraint> mergePolicies(BoundStatement.AlterTable alter, RelationDescriptor.Table latest) {
+  /**
+   * Returns the constraints of {@code alter}, with the policies that it leaves unchanged as in
+   * {@code latest}.
+   */
+  private List<TableConstraint> mergePolicies(
+      BoundStatement.AlterTable alter, RelationDescriptor.Table latest) {
     List<RowPolicy> boundPolicies = RowSecurity.of(getRelation(alter.oldTable())).policies();
     List<RowPolicy> latestPolicies = RowSecurity.of(latest).policies();
     if (boundPolicies.equals(latestPolicies)) {
@@ -296,7 +300,8 @@ public record SchemaWriter(StatementContext context) {
                 .flatMap(
                     policy ->
                         boundPolicies.contains(policy)
-                            ? latestPolicies.stream().filter(other -> other.name().equals(policy.name()))
+                            ? latestPolicies.stream()
+                                .filter(other -> other.name().equals(policy.name()))
                             : Stream.of(policy)))
         .replaceIn(alter.constraints());
   }
