@@ -331,15 +331,12 @@ final class ExpressionBinder {
     SqlType type = declaration.type();
     SqlType elementType = type.elementType();
     if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {
+      ColumnDescriptor elementDeclaration =
+          new DomainArrays(context).isDomainArray(declaration)
+              ? declaration.withType(elementType)
+              : new ColumnDescriptor("", elementType, true, null);
       List<Expression> values =
-          bindTerms(elements).stream()
-              .map(
-                  element ->
-                      context.coerce(
-                          element,
-                          elementType.inheritCollation(element.type()),
-                          CoercionContext.EXPLICIT))
-              .toList();
+          elements.stream().map(element -> castValue(element, bindTerm(element), elementDeclaration)).toList();
       if (values.isEmpty()) {
         return new Constant(type, List.of());
       }
@@ -350,18 +347,7 @@ final class ExpressionBinder {
         TypeCoercion.isString(type)
             ? new CompositeValues(scope, this).bindPrinted(operand)
             : bindTerm(operand);
-    SqlType target =
-        ZeroBasedArrays.keepLowerBound(value.type(), type).inheritCollation(value.type());
-    Expression result =
-        isDomainInput(operand, value, declaration)
-            ? context.coerce(
-                value.type().equals(SqlType.UNKNOWN)
-                    ? value
-                    : context.coerce(
-                        value, TypeCoercion.removeModifiers(target), CoercionContext.EXPLICIT),
-                target,
-                CoercionContext.ASSIGNMENT)
-            : context.coerce(value, target, CoercionContext.EXPLICIT);
+Expression result = castValue(operand, value, declaration);
     if (result instanceof Constant) {
       context.declaredValues.add(result);
     } else if (type.getScalarType().precision() >= 0) {
@@ -373,4 +359,20 @@ final class ExpressionBinder {
     }
     return result;
   }
+
+/** Converts {@code value}, which is the bound {@code operand}. */
+private Expression castValue(Term operand, Expression value, ColumnDescriptor declaration) {
+    SqlType target =
+        ZeroBasedArrays.keepLowerBound(value.type(), declaration.type()).inheritCollation(value.type());
+    return
+        isDomainInput(operand, value, declaration)
+            ? context.coerce(
+                value.type().equals(SqlType.UNKNOWN)
+                    ? value
+                    : context.coerce(
+                        value, TypeCoercion.removeModifiers(target), CoercionContext.EXPLICIT),
+                target,
+                CoercionContext.ASSIGNMENT)
+            : context.coerce(value, target, CoercionContext.EXPLICIT);
+}
 }
