@@ -6,12 +6,11 @@ a cast to `time[]`, the classes `upper` and `lower`, the empty JSON path, and a 
 | Option | Result |
 |---|---|
 | Keep predicate version 2 | An index could lack rows that its predicate now selects. |
-| Version 3 only for the predicates that may have changed | Each write would match the predicate's text, and the catalog would depend on the migration code. |
-| Version 3 for every new partial index | Chosen. It is the existing mechanism. |
+| Version 3 for every new partial index, and version 2 is outdated | Tried. It trusted an index that nodes of 0.3.0 had written ([rollout-1](../../fixes/storage/predicate_of_two_releases_rollout-1.md)), and every existing unique index counted as outdated. |
+| Gate the functions on the cluster version | The evaluation context, which is part of every plan, would need the version, and both results would stay in the code. |
+| Version 2 stays current unless its text may have such an operation | Chosen (`PredicateVersions`). Each write of such an index matches its predicate's text; not measured. |
 
-Queries ignore an index of version 2 whose text may have such an operation (`ChangedPredicates`), and use all others. Until it is created again,
-any partial index of version 2 receives the deletes of all rows, and not only of those that its predicate selects. That cost was not measured.
-Release 0.3.0 treats version 3 in the same way, so no cluster version gates it.
+Queries ignore an index with such an operation unless it was created at cluster version 5, and it receives the deletes of all rows.
 
 ## Changes that were left out
 

@@ -121,6 +121,7 @@ final class TransactionSchema {
     IndexDescriptor created =
         index
             .withStorage(table.tableId(), index.storage().withTableId(gateway.allocateTableId()))
+            .limitPredicateVersion(context.getMetadata().clusterVersion())
             .withReadiness(isTableNew && !isTableWritten.test(table.tableId()));
     changeSchema(new SchemaChange.CreateIndex(table, created));
     return created;

@@ -336,7 +336,9 @@ final class ExpressionBinder {
               ? declaration.withType(elementType)
               : new ColumnDescriptor("", elementType, true, null);
       List<Expression> values =
-          elements.stream().map(element -> castValue(element, bindTerm(element), elementDeclaration)).toList();
+          elements.stream()
+              .map(element -> castValue(element, bindTerm(element), elementDeclaration))
+              .toList();
       if (values.isEmpty()) {
         return new Constant(type, List.of());
       }
@@ -347,7 +349,7 @@ final class ExpressionBinder {
         TypeCoercion.isString(type)
             ? new CompositeValues(scope, this).bindPrinted(operand)
             : bindTerm(operand);
-Expression result = castValue(operand, value, declaration);
+    Expression result = castValue(operand, value, declaration);
     if (result instanceof Constant) {
       context.declaredValues.add(result);
     } else if (type.getScalarType().precision() >= 0) {
@@ -360,19 +362,19 @@ Expression result = castValue(operand, value, declaration);
     return result;
   }
 
-/** Converts {@code value}, which is the bound {@code operand}. */
-private Expression castValue(Term operand, Expression value, ColumnDescriptor declaration) {
+  /** Converts {@code value}, which is the bound {@code operand}. */
+  private Expression castValue(Term operand, Expression value, ColumnDescriptor declaration) {
     SqlType target =
-        ZeroBasedArrays.keepLowerBound(value.type(), declaration.type()).inheritCollation(value.type());
-    return
-        isDomainInput(operand, value, declaration)
-            ? context.coerce(
-                value.type().equals(SqlType.UNKNOWN)
-                    ? value
-                    : context.coerce(
-                        value, TypeCoercion.removeModifiers(target), CoercionContext.EXPLICIT),
-                target,
-                CoercionContext.ASSIGNMENT)
-            : context.coerce(value, target, CoercionContext.EXPLICIT);
-}
+        ZeroBasedArrays.keepLowerBound(value.type(), declaration.type())
+            .inheritCollation(value.type());
+    return isDomainInput(operand, value, declaration)
+        ? context.coerce(
+            value.type().equals(SqlType.UNKNOWN)
+                ? value
+                : context.coerce(
+                    value, TypeCoercion.removeModifiers(target), CoercionContext.EXPLICIT),
+            target,
+            CoercionContext.ASSIGNMENT)
+        : context.coerce(value, target, CoercionContext.EXPLICIT);
+  }
 }

@@ -1,7 +1,7 @@
 package dev.convoy.optimizer.migration;
 
 import dev.convoy.plan.catalog.IndexDescriptor;
-import java.util.Objects;
+import dev.convoy.plan.catalog.PredicateVersions;
 import java.util.regex.Pattern;
 
 /**
@@ -9,19 +9,6 @@ import java.util.regex.Pattern;
  * than they hold. The text is examined, because binding folds the calls on constants.
  */
 public final class ChangedPredicates {
-  /**
-   * The operations whose results changed with predicate version 3. A pattern or a path that is no
-   * plain literal may have any value.
-   */
-  private static final Pattern CHANGED_TEXT_OPERATION =
-      Pattern.compile(
-          """
-          (?ix)
-            (?:::|\\bAS\\b|\\.)\\s*"?(?:bytea|json\\b|_time\\b|time"?\\s*(?:\\[|ARRAY|without|\\())
-          | (?:\\bILIKE\\b|~~\\*)(?!\\s*'[^']*+'(?!\\s*(?:::|')))
-          | \\#>>?+(?!\\s*'\\{\\w) | :(?:upper|lower): | \\bMSK\\b
-          """);
-
   /** The conversions to a catalog type, whose values changed with predicate version 2. */
   private static final Pattern CATALOG_TYPE_CAST =
       Pattern.compile(
@@ -59,27 +46,17 @@ public final class ChangedPredicates {
           (?:::\\w+)?
           """);
 
-  /** A comment can separate the tokens that the other patterns match. */
-  private static final Pattern COMMENT_START = Pattern.compile("--|/\\*");
-
   private static final Pattern STRING = Pattern.compile("'[^']*+'");
   private static final Pattern TIME_TEXT = Pattern.compile("\\d[-:. ]\\d|\\.\\d");
 
   private ChangedPredicates() {}
 
   public static boolean mayHaveChanged(IndexDescriptor index) {
-    if (index.predicateSql() == null
-        || Objects.equals(index.predicateVersion(), IndexDescriptor.PREDICATE_VERSION)) {
+    if (index.predicateSql() == null || index.hasCurrentPredicate()) {
       return false;
     }
-    if (COMMENT_START.matcher(index.predicateSql()).find()
-        || CHANGED_TEXT_OPERATION.matcher(index.predicateSql()).find()) {
-      return true;
-    }
-    if (Objects.equals(index.predicateVersion(), 2)) {
-      return false;
-    }
-    if (CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
+    if (PredicateVersions.hasChangedOperation(index.predicateSql())
+        || CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
       return true;
     }
     if (index.predicateVersion() != null) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +16,7 @@ final class ChangedPredicatesTest {
   @ValueSource(
       strings = {
         "name ILIKE pattern",
+        "code::/* padded */bytea IS NULL",
         "name ILIKE 'a%'::char(4)",
         "length(code::bytea) > 2",
         "name ~ '[[:upper:]]'",
@@ -23,6 +25,11 @@ final class ChangedPredicatesTest {
         "ends_at > '2011-03-27 02:30 MSK'"
       })
   void recognizesAChangedOperation(String predicateSql) {
+    assertThat(createIndex(predicateSql, 2).hasKnownRows()).isFalse();
+    assertThat(ChangedPredicates.mayHaveChanged(createNewIndex(predicateSql, ClusterVersion.V4)))
+        .isTrue();
+    assertThat(createNewIndex(predicateSql, ClusterVersion.V4).predicateVersion()).isEqualTo(1);
+    assertThat(createNewIndex(predicateSql, ClusterVersion.V5).hasKnownRows()).isTrue();
     assertThat(ChangedPredicates.mayHaveChanged(createIndex(predicateSql, 2))).isTrue();
     assertThat(
             ChangedPredicates.mayHaveChanged(
@@ -39,7 +46,15 @@ final class ChangedPredicatesTest {
         "id::oid > 5"
       })
   void keepsAnyOtherPredicate(String predicateSql) {
+    assertThat(createIndex(predicateSql, 2).hasKnownRows()).isTrue();
+    assertThat(createNewIndex(predicateSql, ClusterVersion.V4).predicateVersion()).isEqualTo(2);
     assertThat(ChangedPredicates.mayHaveChanged(createIndex(predicateSql, 2))).isFalse();
+  }
+
+  private static IndexDescriptor createNewIndex(
+      String predicateSql, ClusterVersion clusterVersion) {
+    return createIndex(predicateSql, IndexDescriptor.PREDICATE_VERSION)
+        .limitPredicateVersion(clusterVersion);
   }
 
   private static IndexDescriptor createIndex(String predicateSql, int predicateVersion) {

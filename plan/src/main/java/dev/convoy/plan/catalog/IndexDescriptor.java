@@ -3,6 +3,7 @@ package dev.convoy.plan.catalog;
 import dev.convoy.types.Tag;
 import dev.convoy.types.function.StringFunctions;
 import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -121,6 +122,24 @@ public record IndexDescriptor(
         isConstraint);
   }
 
+  /** Returns this new index with a predicate version that holds for all nodes of the cluster. */
+  public IndexDescriptor limitPredicateVersion(ClusterVersion clusterVersion) {
+    if (predicateSql == null || !Objects.equals(predicateVersion, PREDICATE_VERSION)) {
+      return this;
+    }
+    return new IndexDescriptor(
+        tableId,
+        storage,
+        tableOrdinals,
+        keyColumnCount,
+        predicateSql,
+        spreadKeys,
+        isReady,
+        PredicateVersions.selectVersion(predicateSql, clusterVersion),
+        nonce,
+        isConstraint);
+  }
+
   public long getIndexId() {
     return storage.tableId();
   }
@@ -132,7 +151,9 @@ public record IndexDescriptor(
 
   /** Returns whether this is a partial index whose predicate still selects exactly its rows. */
   public boolean hasCurrentPredicate() {
-    return predicateSql != null && Objects.equals(predicateVersion, PREDICATE_VERSION);
+    return predicateSql != null
+        && predicateVersion != null
+        && PredicateVersions.isCurrent(predicateVersion, predicateSql);
   }
 
   /** Returns whether the values of a table row decide if the index has it. */
