@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -128,22 +130,30 @@ final class S3Store implements ObjectStore {
   }
 
   /**
-   * A socket has no timeout for writes. An interrupt, by the SDK's timeout or by a cancellation,
-   * closes it only on a virtual thread.
+   * A socket has no timeout for writes, and an interrupt closes it only on a virtual thread. The
+   * SDK does not repeat an interrupted request, so this timeout precedes the SDK's.
    */
   private PutObjectResponse putObject(String key, byte[] bytes, @Nullable String ifNoneMatch) {
-    FutureTask<PutObjectResponse> upload =
-        new FutureTask<>(() -> sendObject(key, bytes, ifNoneMatch));
-    Thread.startVirtualThread(upload);
-    try {
-      return upload.get();
-    } catch (InterruptedException failure) {
-      upload.cancel(true);
-      Thread.currentThread().interrupt();
-      throw AbortedException.create("the upload was cancelled", failure);
-    } catch (ExecutionException failure) {
-      Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
-      throw new AssertionError(failure);
+    long timeoutSeconds = ATTEMPT_TIMEOUT.minusSeconds(5).toSeconds();
+    for (int attemptCount = 1; ; attemptCount++) {
+      FutureTask<PutObjectResponse> upload =
+          new FutureTask<>(() -> sendObject(key, bytes, ifNoneMatch));
+      Thread.startVirtualThread(upload);
+      try {
+        return upload.get(timeoutSeconds, TimeUnit.SECONDS);
+      } catch (TimeoutException failure) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw AbortedException.create("the upload exceeded " + timeoutSeconds + " s", failure);
+        }
+      } catch (InterruptedException failure) {
+        Thread.currentThread().interrupt();
+        throw AbortedException.create("the upload was cancelled", failure);
+      } catch (ExecutionException failure) {
+        Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+        throw new AssertionError(failure);
+      } finally {
+        upload.cancel(true);
+      }
     }
   }
 

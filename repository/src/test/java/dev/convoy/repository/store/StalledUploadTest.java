@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
-/** The timeout of an attempt interrupts its thread, as a cancellation does. */
+/** A cancellation ends an upload as its timeout does. */
 final class StalledUploadTest {
   /** More than the buffers of both sockets hold. */
   private static final int OBJECT_BYTES = 32 << 20;
