@@ -75,12 +75,32 @@ final class SessionPrivilegeTest {
     assertThat(clerk.queryValue(sql)).isEqualTo("false|false|false");
   }
 
+  @Test
+  void refusesToActWithTheKeyOfAnotherSession() throws SQLException {
+    String key = administrator.queryValue("SELECT convoy_session_key()");
+    clerk.assertFails(DENIED, "SELECT convoy_call('%s', 'retain_snapshot', 5)".formatted(key));
+    clerk.assertFails(
+        DENIED, "SELECT convoy_sequence('%s', 'setval', 'closed.numbers', 9, true)".formatted(key));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"DROP SUBSCRIPTION IF EXISTS feed", "COPY convoy.repository_requests FROM STDIN"})
   void refusesASuperusersStatementAfterSetRole(String sql) throws SQLException {
     administrator.execute("SET ROLE auditor");
     administrator.assertFails(DENIED, sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT nextval('closed.numbers')",
+        "SELECT setval('closed.' || 'numbers', 3)",
+        "CREATE TABLE numbered (id bigint DEFAULT nextval('closed.numbers'))",
+        "PREPARE rated(integer) AS SELECT $1; EXECUTE rated(closed.get_rate())"
+      })
+  void refusesANameInASchemaWithoutUsage(String sql) {
+    clerk.assertFails(DENIED, sql);
   }
 
   @Test
@@ -93,6 +113,21 @@ final class SessionPrivilegeTest {
       assertThatThrownBy(batch::executeBatch).hasMessageContaining("permission denied");
     }
     assertThat(clerk.queryRows("SELECT rate FROM rates WHERE rate = 7")).isEmpty();
+  }
+
+  @Test
+  void usesTheSequencesOfDefaultsAndViewsAsPostgresDoes() throws SQLException {
+    administrator.execute(
+        """
+        CREATE TABLE claims (id integer GENERATED ALWAYS AS IDENTITY,
+          number bigint DEFAULT nextval('closed.numbers'), reason text);
+        CREATE VIEW last_claim AS SELECT last_value FROM claims_id_seq;
+        GRANT INSERT (reason) ON claims TO clerk; GRANT SELECT ON last_claim TO clerk""");
+    clerk.execute("INSERT INTO claims (reason) VALUES ('lost'), ('late')");
+    assertThat(clerk.queryValue("TABLE last_claim")).isEqualTo("2");
+    administrator.execute("GRANT INSERT ON claims TO clerk");
+    clerk.assertFails(DENIED, "SELECT nextval('claims_id_seq')");
+    clerk.assertFails(DENIED, "TABLE claims_id_seq");
   }
 
   @Test
@@ -112,6 +147,41 @@ final class SessionPrivilegeTest {
       }
     }
     clerk.assertFails(DENIED, "TABLE closed.assignments");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE draft",
+        "SELECT total FROM pg_temp.draft",
+        "INSERT INTO draft VALUES (2)",
+        "TRUNCATE draft",
+        "ALTER TABLE draft ADD note text",
+        "DROP TABLE draft"
+      })
+  void keepsATemporaryTableFromAnotherRoleOfItsSession(String sql) throws SQLException {
+    administrator.execute("SET ROLE clerk; CREATE TEMPORARY TABLE draft AS SELECT 1 AS total");
+    administrator.execute("SET ROLE auditor");
+    administrator.assertFails(DENIED, sql);
+    administrator.execute("SET ROLE clerk; " + sql);
+  }
+
+  @Test
+  void grantsPrivilegesOnATemporaryTable() throws SQLException {
+    administrator.execute("CREATE TEMPORARY TABLE draft AS SELECT 1 AS total");
+    administrator.execute("GRANT SELECT ON draft TO auditor; SET ROLE auditor");
+    assertThat(administrator.queryValue("TABLE draft")).isEqualTo("1");
+  }
+
+  @Test
+  void keepsATemporaryTableFromTheRefreshOfAnotherRolesView() throws SQLException {
+    clerk.execute(
+        """
+        CREATE TABLE totals AS SELECT 1 AS total;
+        CREATE FUNCTION read_total() RETURNS integer LANGUAGE sql AS 'SELECT total FROM totals';
+        CREATE MATERIALIZED VIEW last_total AS SELECT read_total()""");
+    administrator.execute("CREATE TEMPORARY TABLE totals AS SELECT 99 AS total");
+    administrator.assertFails(DENIED, "REFRESH MATERIALIZED VIEW last_total");
   }
 
   @Test
@@ -136,5 +206,37 @@ final class SessionPrivilegeTest {
     clerk.assertFails("0A000", define.formatted("a integer, b integer DEFAULT 0", 2));
     clerk.execute(define.formatted("a text, b integer DEFAULT 0", 3));
     assertThat(administrator.queryValue("TABLE scores")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "note::integer > 0"})
+  void hidesTheRowsOfATableThatACascadeRewrites(String body) throws SQLException {
+    String define =
+        "CREATE OR REPLACE FUNCTION is_valid(note text) RETURNS boolean LANGUAGE sql RETURN ";
+    administrator.execute("DROP TABLE IF EXISTS files; DROP DOMAIN IF EXISTS file_code");
+    clerk.execute("CREATE DOMAIN file_code AS integer; " + define + "true");
+    administrator.execute(
+        """
+        CREATE TABLE files (code file_code PRIMARY KEY, note text CHECK (is_valid(note)));
+        INSERT INTO files VALUES (1, 'confidential')""");
+    clerk.execute(define + body);
+    assertThatThrownBy(() -> clerk.execute("DROP DOMAIN file_code CASCADE"))
+        .hasMessageNotContaining("confidential");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"setval('closed.numbers', 500) > 0", "pg_cancel_backend(-1)"})
+  void refusesAConditionWhoseFunctionHasGainedASideEffect(String body) throws SQLException {
+    String define = "CREATE OR REPLACE FUNCTION is_open() RETURNS boolean LANGUAGE sql RETURN ";
+    administrator.execute(
+        "DROP TABLE IF EXISTS gates, doors; "
+            + define
+            + """
+            true; CREATE TABLE gates (id integer CHECK (id > 0 AND is_open()));
+            CREATE TABLE doors (id integer); GRANT SELECT ON doors TO clerk;
+            ALTER TABLE doors ENABLE ROW LEVEL SECURITY; CREATE POLICY opened ON doors USING (is_open())""");
+    administrator.execute(define + body);
+    administrator.assertFails("0A000", "INSERT INTO gates VALUES (1)");
+    clerk.assertFails("0A000", "TABLE doors");
   }
 }

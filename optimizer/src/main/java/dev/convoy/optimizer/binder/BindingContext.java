@@ -23,6 +23,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.SequenceCheck;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
@@ -109,6 +110,15 @@ final class BindingContext {
   /** How many calls with a side effect have been bound. */
   int sideEffectCount;
 
+  /** How many calls that may change a sequence have been bound. */
+  int sequenceChangeCount;
+
+  /** The checks that the call of a sequence function, if one is being expanded, still needs. */
+  SequenceCheck sequenceCheck = SequenceCheck.SCHEMA_AND_SEQUENCE;
+
+  /** Whether the body of a system function is being bound. */
+  boolean isSystemBody;
+
   /** Whether a call of nextval, currval or setval has been bound. */
   boolean hasSequenceCall;
 
@@ -183,6 +193,26 @@ final class BindingContext {
       readListener.handlePolicyRead(schema, name, readingView);
     } else {
       readListener.handleRead(schema, name, readingView);
+    }
+  }
+
+  <T> T bindWithSequenceCheck(SequenceCheck check, Supplier<T> binding) {
+    SequenceCheck outerCheck = sequenceCheck;
+    sequenceCheck = check;
+    try {
+      return binding.get();
+    } finally {
+      sequenceCheck = outerCheck;
+    }
+  }
+
+  <T> T bindSystemBody(Supplier<T> binding) {
+    boolean wasSystemBody = isSystemBody;
+    isSystemBody = true;
+    try {
+      return binding.get();
+    } finally {
+      isSystemBody = wasSystemBody;
     }
   }
 

@@ -22,6 +22,7 @@ import dev.convoy.types.aggregate.JsonAggregates;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.function.FunctionSignature;
+import dev.convoy.types.function.NodeActions;
 import dev.convoy.types.function.SetFunctions;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,9 +132,12 @@ final class CallBinder {
             ? inlineFunction(invocation)
             : SetFunctions.containsFunction(name)
                 ? bindSetCall(name, arguments)
-                : bindScalarCall(
-                    SequenceCalls.selectFunction(name, scope.block().clause),
-                    new DomainArrays(context).convertLiterals(name, arguments));
+                : context.bindWithSequenceCheck(
+                    new SequenceCalls(context).selectCheck(call),
+                    () ->
+                        bindScalarCall(
+                            SequenceCalls.selectFunction(name, scope.block().clause),
+                            new DomainArrays(context).convertLiterals(name, arguments)));
     if (call.isStar()
         || call.isDistinct()
         || !call.orderBy().isEmpty()
@@ -188,7 +192,16 @@ final class CallBinder {
     Optional<SqlFunction> function = context.functions.findFunction(name, arguments.size());
     if (function.isPresent()) {
 
-      return expandFunction(name, function.get(), arguments);
+      return context.bindSystemBody(() -> expandFunction(name, function.get(), arguments));
+    }
+    // These act for the session whose key they receive, and trust their arguments.
+    boolean isSequenceAction = name.equals(NodeActions.SEQUENCE_FUNCTION_NAME);
+    if ((isSequenceAction || name.equals(NodeActions.FUNCTION_NAME)) && !context.isSystemBody) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for the internal function " + name);
+    }
+    if (isSequenceAction) {
+      return context.factory.createCall(name, new SequenceCalls(context).addCheck(arguments));
     }
     if (name.equals("coalesce") && !arguments.isEmpty()) {
       return scope

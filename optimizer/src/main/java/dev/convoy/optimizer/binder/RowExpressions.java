@@ -17,6 +17,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Binds expressions that read only one row of {@code table}, whose values are in {@code row}. */
@@ -31,8 +32,24 @@ record RowExpressions(BindingContext context, TableDescriptor table, List<Column
 
   /** Returns a condition that is TRUE for the rows that violate {@code check}. */
   Expression bindViolation(TableConstraint.Check check) {
-    return context.textNormalizer.bindOtherText(
-        () -> new Not(bindCheck(parseCondition(check.conditionSql()))));
+    return rejectSideEffects(
+        "check constraint",
+        () ->
+            context.textNormalizer.bindOtherText(
+                () -> new Not(bindCheck(parseCondition(check.conditionSql())))));
+  }
+
+  /**
+   * A condition runs with the privileges of other roles than its author. A function that it calls
+   * may have been replaced since {@link #normalizeCondition}.
+   */
+  private Expression rejectSideEffects(String usage, Supplier<Expression> binding) {
+    int effectCount = context.sideEffectCount + context.sequenceChangeCount;
+    Expression condition = binding.get();
+    if (context.sideEffectCount + context.sequenceChangeCount > effectCount) {
+      throw SqlException.createUnsupported("a " + usage + " that has a side effect");
+    }
+    return condition;
   }
 
   private static Term parseCondition(String sql) {
@@ -42,7 +59,9 @@ record RowExpressions(BindingContext context, TableDescriptor table, List<Column
   Expression bindPolicy(String conditionSql) {
     return context.coerceArgument(
         "POLICY",
-        bindWithSubqueries(parseCondition(conditionSql), "policy expression"),
+        rejectSideEffects(
+            "policy expression",
+            () -> bindWithSubqueries(parseCondition(conditionSql), "policy expression")),
         SqlType.BOOLEAN);
   }
 

@@ -6,6 +6,7 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.SequenceReferences;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.IdentityKind;
@@ -16,6 +17,8 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.NodeActions;
+import dev.convoy.types.function.SequenceCheck;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +57,35 @@ record SequenceCalls(BindingContext context) {
       new BuiltInOverloads(context).rejectOverloads(call, values);
     }
     return values;
+  }
+
+  /** Returns the checks that {@code call}, of any built-in function, needs. */
+  SequenceCheck selectCheck(Term.FunctionCall call) {
+    ViewDescriptor view = context.enclosingView;
+    if (view != null && context.catalog.findSequence(view.schema(), view.name()).isPresent()) {
+      return SequenceCheck.NONE;
+    }
+    return context.sequenceCheck == SequenceCheck.SCHEMA_AND_SEQUENCE
+            && !context.isSystemBody
+            && context.textNormalizer.isStoredText()
+            && isSequenceCall(call)
+            && findLiteral(call.arguments().getFirst()).isPresent()
+        ? SequenceCheck.SEQUENCE
+        : context.sequenceCheck;
+  }
+
+  /** Returns the {@code arguments} of convoy_sequence, with the checks that the call needs. */
+  List<Expression> addCheck(List<Expression> arguments) {
+    if (!(arguments.get(1) instanceof Constant(_, String name))
+        || name.equals("nextval")
+        || name.equals("setval")) {
+      context.sequenceChangeCount++;
+    }
+    String sessionKey = String.valueOf(((Constant) arguments.getFirst()).value());
+    return ImmutableLists.concatenate(
+        List.of(
+            new Constant(SqlType.TEXT, NodeActions.appendCheck(sessionKey, context.sequenceCheck))),
+        arguments.subList(1, arguments.size()));
   }
 
   private Expression convertToName(Expression value) {
@@ -132,6 +164,9 @@ record SequenceCalls(BindingContext context) {
     if (context.catalog.findSequence(name.getSchema(), name.name()).isEmpty()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a sequence");
+    }
+    if (!context.textNormalizer.isStoredText()) {
+      context.readListener.handleSchemaUse(name.getSchema());
     }
     if (context.viewDependencies != null) {
       context.viewDependencies.addLiteral(name);

@@ -17,6 +17,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.SequenceCheck;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -101,12 +102,20 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
       return new Constant(column.type(), null);
     }
     int literalCount = context.relationLiteralCount;
+    boolean isIdentity =
+        SequenceReferences.findIdentity(context.catalog, column)
+            .map(SequenceReferences::formatCall)
+            .filter(sql::equals)
+            .isPresent();
     Expression value =
-        context.textNormalizer.bindDefinition(
+        context.bindWithSequenceCheck(
+            isIdentity ? SequenceCheck.NONE : SequenceCheck.SCHEMA_AND_SEQUENCE,
             () ->
-                Scope.createRoot(context)
-                    .enterClause(Clause.VALUES)
-                    .bindTerm(SqlParser.parseExpression(sql)));
+                context.textNormalizer.bindDefinition(
+                    () ->
+                        Scope.createRoot(context)
+                            .enterClause(Clause.VALUES)
+                            .bindTerm(SqlParser.parseExpression(sql))));
     if (context.deferredValues.containsDeferredValue(value)) {
       throw SqlException.createUnsupported("a subquery in a DEFAULT expression");
     }

@@ -93,6 +93,21 @@ public record AccessStore(Transaction transaction) {
     Set<String> roleNames = new TreeSet<>(list.grants().keySet());
     roleNames.add(list.ownerName());
     roleNames.forEach(this::recordReference);
+    putNewList(relationId, list);
+  }
+
+  /** A temporary table has no default privileges, and does not keep its owner from DROP ROLE. */
+  public void addTemporaryTable(Securable table, String ownerName) {
+    putNewList(
+        transaction
+            .readLatestSchema()
+            .findRelation(table.getRelationName())
+            .orElseThrow()
+            .relationId(),
+        AccessControlList.create(ownerName, Map.of()));
+  }
+
+  private void putNewList(long relationId, AccessControlList list) {
     transaction.changeSchema(
         new SchemaChange.Put(CatalogMap.RELATION_PRIVILEGES.createEntry(relationId, list)));
   }

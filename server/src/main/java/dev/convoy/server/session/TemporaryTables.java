@@ -11,6 +11,8 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.local.ResidentRows;
 import dev.convoy.server.local.ResidentTables;
+import dev.convoy.server.security.AccessStore;
+import dev.convoy.server.security.Securable;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -133,6 +135,8 @@ final class TemporaryTables implements ResidentTables {
         && create.table().schema().equals(schema)
         && catalog.findTable(schema, create.table().name()).isEmpty()) {
       hasCreatedTable = true;
+      new AccessStore(context.transaction())
+          .addTemporaryTable(Securable.of(create.table()), context.authorizer().getRoleName());
       List<Option> options =
           statement instanceof Statement.CreateTableAs createAs
               ? createAs.options()

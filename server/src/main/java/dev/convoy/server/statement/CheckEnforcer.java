@@ -7,6 +7,7 @@ import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.server.security.ErrorRedaction;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -50,7 +51,7 @@ final class CheckEnforcer {
     int firstRow = rows.getRowCount();
     TableConstraint.Check violated = null;
     for (int index = 0; index < violations.size() && firstRow > 0; index++) {
-      Vector flags = violations.get(index).evaluate(rows);
+      Vector flags = evaluateViolation(violations.get(index), rows);
       for (int row = 0; row < firstRow; row++) {
         if (Boolean.TRUE.equals(flags.getValue(row))) {
           firstRow = row;
@@ -69,6 +70,14 @@ final class CheckEnforcer {
               table.name(),
               violated.name(),
               context.trace().hidesKeyValues() ? null : describeRow(rows, firstRow)));
+    }
+  }
+
+  private Vector evaluateViolation(CompiledExpression violation, Batch rows) {
+    try {
+      return violation.evaluate(rows);
+    } catch (SqlException failure) {
+      throw context.trace().hidesSourceValues() ? ErrorRedaction.removeRowValues(failure) : failure;
     }
   }
 

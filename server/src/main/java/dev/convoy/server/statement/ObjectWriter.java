@@ -149,6 +149,11 @@ public record ObjectWriter(StatementContext context) {
     List<BoundStatement> alterations = drop.alterations();
     for (BoundStatement.AlterTable alter :
         Iterables.filter(alterations, BoundStatement.AlterTable.class)) {
+      // A cascade also rewrites the tables of other roles.
+      if (!context.authorizer().seesAllRows(Securable.of(alter.oldTable()))) {
+        context.trace().hideKeyValues();
+        context.trace().hideSourceValues();
+      }
       tables.prepareAlteration(alter);
       objects.addAll(alter.dependents().objects());
       context.sendNotice("drop cascades to parts of table " + alter.oldTable().name());

@@ -185,7 +185,10 @@ record PrivilegeChecker(
       case BoundStatement.CreateView create -> checkCreation(create.view().schema());
       case BoundStatement.CreateObject create -> checkCreation(create.object().schema());
       case BoundStatement.CreateSequence create -> checkCreation(create.sequence().schema());
-      case BoundStatement.AlterTable alter -> checkOwner(alter.oldTable());
+      case BoundStatement.AlterTable alter -> {
+        checkOwner(alter.oldTable());
+        hideValuesUnlessSelectable(alter.oldTable());
+      }
       case BoundStatement.CreateIndex create -> {
         checkOwner(create.table());
         hideValuesUnlessSelectable(create.table());
@@ -342,6 +345,8 @@ record PrivilegeChecker(
 
   /** System relations and the sequences of temporary tables have none. */
   private boolean hasAccessList(Securable object) {
-    return SchemaNames.isUserSchema(object.schema());
+    return SchemaNames.isUserSchema(object.schema())
+        || (TemporarySchema.isTemporary(object.schema())
+            && catalog.findSequence(object.schema(), object.name()).isEmpty());
   }
 }

@@ -289,6 +289,13 @@ record PrivilegeWriter(
   }
 
   private Securable getRelation(QualifiedName name) {
+    String temporarySchema = context.session().getTemporarySchema();
+    if (findSchema(name)
+        .map(context.getCatalog()::resolveSchema)
+        .filter(temporarySchema::equals)
+        .isPresent()) {
+      return Securable.ofRelation(temporarySchema, name.name());
+    }
     Securable schema =
         getSchema(
             findSchema(name)

@@ -14,19 +14,17 @@ import dev.convoy.server.activity.SequenceFunctions;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.ErrorDetail;
-import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.ObjectKeys;
+import dev.convoy.types.function.SequenceCheck;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +39,9 @@ public final class SessionSequences implements SequenceFunctions {
 
   /** The results of {@link #forkCounter} by relation id, which the statement's catalog lacks. */
   private final Map<Long, Sequence> forkedSequences = new HashMap<>();
+
+  /** The positions that the statement has read since it last changed a sequence. */
+  private final Map<Sequence, SequencePosition> readPositions = new HashMap<>();
 
   private @Nullable StatementContext statementContext;
   private long lastRelationId = -1;
@@ -101,6 +102,7 @@ public final class SessionSequences implements SequenceFunctions {
   public synchronized void startStatement(StatementContext context) {
     statementContext = context;
     usableSequences.clear();
+    readPositions.clear();
     forkedSequences.clear();
   }
 
@@ -121,18 +123,18 @@ public final class SessionSequences implements SequenceFunctions {
 
   @Override
   public synchronized @Nullable Long callFunction(
-      String functionName, String sequenceName, long value, boolean isCalled) {
+      SequenceCheck check, String functionName, String sequenceName, long value, boolean isCalled) {
     return switch (functionName) {
-      case "nextval" -> allocateValue(sequenceName);
+      case "nextval" -> allocateValue(check, sequenceName);
       case "currval" ->
           getCurrentValue(
-              getSequence(sequenceName, Privilege.USAGE, Privilege.SELECT).relationId(),
+              getSequence(check, sequenceName, Privilege.USAGE, Privilege.SELECT).relationId(),
               "currval of sequence " + sequenceName);
       case "lastval" -> getCurrentValue(lastRelationId, functionName);
-      case "setval" -> setValue(sequenceName, new SequencePosition(value, isCalled));
-      case "last_value" -> readPosition(sequenceName).lastValue();
+      case "setval" -> setValue(check, sequenceName, new SequencePosition(value, isCalled));
+      case "last_value" -> readPosition(check, sequenceName).lastValue();
       case "last_called_value" ->
-          Optional.of(readPosition(sequenceName))
+          Optional.of(readPosition(check, sequenceName))
               .filter(SequencePosition::isCalled)
               .map(SequencePosition::lastValue)
               .orElse(null);
@@ -158,11 +160,12 @@ public final class SessionSequences implements SequenceFunctions {
     return getContext().node().cluster().getSequences();
   }
 
-  private long allocateValue(String name) {
+  private long allocateValue(SequenceCheck check, String name) {
+    readPositions.clear();
     Sequence sequence = usableSequences.get(name);
     if (sequence == null) {
       getContext().settings().checkNotReadOnly();
-      sequence = lockSequence(name, getSequence(name, Privilege.USAGE, Privilege.UPDATE));
+      sequence = lockSequence(name, getSequence(check, name, Privilege.USAGE, Privilege.UPDATE));
       usableSequences.put(name, sequence);
     }
     Deque<Long> returned = returnedValues.isEmpty() ? null : returnedValues.get(sequence);
@@ -228,9 +231,11 @@ public final class SessionSequences implements SequenceFunctions {
     return value;
   }
 
-  private long setValue(String name, SequencePosition position) {
+  private long setValue(SequenceCheck check, String name, SequencePosition position) {
     getContext().settings().checkNotReadOnly();
-    Sequence sequence = lockSequence(name, getSequence(name, Privilege.UPDATE, Privilege.UPDATE));
+    Sequence sequence =
+        lockSequence(name, getSequence(check, name, Privilege.UPDATE, Privilege.UPDATE));
+    readPositions.clear();
     SequenceOptions options = sequence.options();
     if (!options.containsValue(position.lastValue())) {
       throw new SqlException(
@@ -253,15 +258,16 @@ public final class SessionSequences implements SequenceFunctions {
     return position.lastValue();
   }
 
-  private SequencePosition readPosition(String name) {
-    Sequence sequence = getSequence(name, Privilege.SELECT, Privilege.USAGE);
-    return getCounters()
-        .readPosition(
-            forkedSequences.getOrDefault(sequence.relationId(), sequence), this::checkCancellation);
+  private SequencePosition readPosition(SequenceCheck check, String name) {
+    Sequence sequence = getSequence(check, name, Privilege.SELECT, Privilege.USAGE);
+    return readPositions.computeIfAbsent(
+        forkedSequences.getOrDefault(sequence.relationId(), sequence),
+        current -> getCounters().readPosition(current, this::checkCancellation));
   }
 
   /** Raises 42501 unless the role has one of the two privileges. */
-  private Sequence getSequence(String text, Privilege privilege, Privilege alternative) {
+  private Sequence getSequence(
+      SequenceCheck check, String text, Privilege privilege, Privilege alternative) {
     Catalog catalog = getContext().getCatalog();
     QualifiedName name = QualifiedName.parse(text);
     String schema =
@@ -280,25 +286,15 @@ public final class SessionSequences implements SequenceFunctions {
                     new SqlException(
                         SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a sequence"));
     Authorizer authorizer = getContext().authorizer();
-    if (SchemaNames.isUserSchema(sequence.schema())
-        && !authorizer.hasPrivilege(Securable.of(sequence), alternative)
-        && !(privilege == Privilege.USAGE && mayWriteIdentity(sequence))) {
+    // pg_sequences reads the positions in all schemas.
+    if (check == SequenceCheck.SCHEMA_AND_SEQUENCE && privilege != Privilege.SELECT) {
+      authorizer.checkUsage(sequence.schema());
+    }
+    if (check != SequenceCheck.NONE
+        && SchemaNames.isUserSchema(sequence.schema())
+        && !authorizer.hasPrivilege(Securable.of(sequence), alternative)) {
       authorizer.checkPrivilege(Securable.of(sequence), privilege);
     }
     return sequence;
-  }
-
-  private boolean mayWriteIdentity(Sequence sequence) {
-    return sequence.identity() != IdentityKind.NONE
-        && getContext()
-            .getCatalog()
-            .findRelation(Objects.requireNonNull(sequence.ownerColumn()).relationId())
-            .map(Securable::of)
-            .filter(
-                table ->
-                    Stream.of(Privilege.INSERT, Privilege.UPDATE)
-                        .anyMatch(
-                            privilege -> getContext().authorizer().hasPrivilege(table, privilege)))
-            .isPresent();
   }
 }

@@ -9,6 +9,7 @@ import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.function.NodeActions;
+import dev.convoy.types.function.SequenceCheck;
 import org.jspecify.annotations.Nullable;
 
 /** The effects of the system functions that act on sessions, nodes and snapshots. */
@@ -54,10 +55,15 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
 
   @Override
   public @Nullable Long callSequenceFunction(
-      String sessionKey, String functionName, String sequenceName, long value, boolean isCalled) {
+      String sessionKey,
+      SequenceCheck check,
+      String functionName,
+      String sequenceName,
+      long value,
+      boolean isCalled) {
     return getSession(sessionKey, functionName)
         .getSequenceFunctions()
-        .callFunction(functionName, sequenceName, value, isCalled);
+        .callFunction(check, functionName, sequenceName, value, isCalled);
   }
 
   private SessionActivity getSession(String sessionKey, String action) {

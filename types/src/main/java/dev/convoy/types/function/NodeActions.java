@@ -14,8 +14,8 @@ public final class NodeActions {
   public static final String FUNCTION_NAME = "convoy_call";
 
   /**
-   * Takes a session key, the name of a sequence function, and that function's arguments. Only the
-   * coordinator can evaluate it.
+   * Takes a result of {@link #appendCheck}, the name of a sequence function, and that function's
+   * arguments. Only the coordinator can evaluate it.
    */
   public static final String SEQUENCE_FUNCTION_NAME = "convoy_sequence";
 
@@ -27,7 +27,12 @@ public final class NodeActions {
     boolean runAction(String sessionKey, String action, int target);
 
     @Nullable Long callSequenceFunction(
-        String sessionKey, String functionName, String sequenceName, long value, boolean isCalled);
+        String sessionKey,
+        SequenceCheck check,
+        String functionName,
+        String sequenceName,
+        long value,
+        boolean isCalled);
   }
 
   private static volatile @Nullable Handler handler;
@@ -53,16 +58,27 @@ public final class NodeActions {
             SEQUENCE_FUNCTION_NAME,
             SqlType.BIGINT,
             List.of(SqlType.TEXT, SqlType.TEXT, SqlType.TEXT, SqlType.BIGINT, SqlType.BOOLEAN),
-            call ->
-                getHandler()
-                    .callSequenceFunction(
-                        call.getText(0),
-                        call.getText(1),
-                        call.getText(2),
-                        call.getLong(3),
-                        Boolean.TRUE.equals(call.getValue(4))))
+            NodeActions::callSequenceFunction)
         .markVolatile()
         .markFailing();
+  }
+
+  /** Returns the first argument of {@link #SEQUENCE_FUNCTION_NAME}. */
+  public static String appendCheck(String sessionKey, SequenceCheck check) {
+    return sessionKey + ' ' + check.name();
+  }
+
+  private static @Nullable Long callSequenceFunction(Arguments call) {
+    String caller = call.getText(0);
+    int separatorIndex = caller.indexOf(' ');
+    return getHandler()
+        .callSequenceFunction(
+            caller.substring(0, separatorIndex),
+            SequenceCheck.valueOf(caller.substring(separatorIndex + 1)),
+            call.getText(1),
+            call.getText(2),
+            call.getLong(3),
+            Boolean.TRUE.equals(call.getValue(4)));
   }
 
   private static Handler getHandler() {
