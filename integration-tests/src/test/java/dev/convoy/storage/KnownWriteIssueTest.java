@@ -78,6 +78,21 @@ final class KnownWriteIssueTest {
     expectOtherState("N9", "UPDATE known_stock SET n = 2", "40001");
   }
 
+  @Test
+  void waitsForTheKeyOfAUniqueIndexBeforeItReportsADuplicate() throws Exception {
+    client.execute("ALTER TABLE known_stock ADD UNIQUE (n); INSERT INTO known_stock VALUES (3, 3)");
+    other.execute("BEGIN; INSERT INTO known_stock VALUES (2, 5)");
+    PendingStatement upsert =
+        PendingStatement.start(
+            client,
+            "INSERT INTO known_stock VALUES (9, 3), (1, 5) ON CONFLICT (n) DO UPDATE SET n = excluded.n",
+            other);
+    other.execute("COMMIT");
+
+    String actualState = upsert.awaitSqlState();
+    KnownIssues.expectFailure("batches-4", () -> assertThat(actualState).isEqualTo("00000"));
+  }
+
   private void expectOtherState(String bugId, String sql, String expectedState) throws Exception {
     String actualState = PendingStatement.start(client, sql, other).awaitSqlState();
     KnownIssues.expectFailure(bugId, () -> assertThat(actualState).isEqualTo(expectedState));

@@ -9,6 +9,7 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -73,6 +74,7 @@ final class AlterTableBinder {
 
   private ColumnHistory history;
   private final Set<RelationDescriptor> dependents = new LinkedHashSet<>();
+  private final Set<RelationDescriptor> droppedSequences = new LinkedHashSet<>();
   private final String name;
   private List<String> primaryKey;
   private String primaryKeyName;
@@ -124,7 +126,7 @@ final class AlterTableBinder {
     TableDescriptor draft = createDraft();
     BoundStatement.Drop drop =
         new DropBinder(storedViews, context.catalog)
-            .bindCascade(List.of(), List.copyOf(dependents), "ALTER TABLE");
+            .bindTableDependents(relation, List.copyOf(dependents), List.copyOf(droppedSequences));
     List<Expression> values =
         sources.stream().map(source -> conversions.getOrDefault(source, source)).toList();
     Relation rows = new Relation(scan, FromBinder.getColumnNames(draft), values, List.of());
@@ -459,11 +461,29 @@ final class AlterTableBinder {
         addDependents(
             "column " + columnName, storedViews.listDependents(List.of(sequence)), isCascade);
         if (!isCascade) {
-          new DropBinder(storedViews, context.catalog)
-              .rejectDefaults(
-                  sequence,
-                  (user, column) -> user.equals(relation) && column.name().equals(columnName));
+          DropBinder drops = new DropBinder(storedViews, context.catalog);
+          drops.rejectDefaults(sequence, (user, _) -> user.equals(relation));
+          DropBinder.rejectDependents(
+              "column " + columnName + " of table " + name,
+              drops.listOtherReaders(relation, List.of(sequence)));
         }
+        removeOwnDefaults(sequence, columnName, isCascade);
+        droppedSequences.add(sequence);
+      }
+    }
+  }
+
+  /** Removes the defaults that call {@code sequence} from the other columns of the draft. */
+  private void removeOwnDefaults(
+      RelationDescriptor sequence, String ownerColumnName, boolean isCascade) {
+    for (ColumnDescriptor column : List.copyOf(columns)) {
+      if (!column.name().equals(ownerColumnName)
+          && (SequenceReferences.usesSequence(column, sequence)
+              || SequenceReferences.readsSequence(column, List.of(sequence)))) {
+        if (!isCascade) {
+          throw DropBinder.createDefaultFailure(sequence, relation, column);
+        }
+        replaceColumn(column.name(), user -> user.withDefault(null));
       }
     }
   }

@@ -89,31 +89,82 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
               .toList());
       expected.forEach(object -> rejectDefaults(object, (table, _) -> expected.contains(table)));
     }
-    return addAlterations(drop);
+    return addAlterations(drop, List.of(), List.of());
   }
 
-  /** {@code impliedObjects} are dropped because of what the statement names. */
-  BoundStatement.Drop bindCascade(
-      List<RelationDescriptor> namedObjects,
-      List<RelationDescriptor> impliedObjects,
-      String commandTag) {
-    return addAlterations(bindRemovals(namedObjects, impliedObjects, commandTag));
+  /**
+   * Binds what is dropped before an ALTER TABLE of {@code table}, which itself drops {@code
+   * sequences} and its own defaults that call them.
+   */
+  BoundStatement.Drop bindTableDependents(
+      RelationDescriptor table,
+      List<RelationDescriptor> dependents,
+      List<RelationDescriptor> sequences) {
+    return addAlterations(
+        bindRemovals(List.of(), dependents, "ALTER TABLE"),
+        sequences,
+        listOtherReaders(table, sequences));
   }
 
-  private BoundStatement.Drop addAlterations(BoundStatement.Drop drop) {
+  /**
+   * Returns the tables other than {@code table} whose defaults call currval or setval for one of
+   * {@code sequences}.
+   */
+  List<RelationDescriptor> listOtherReaders(
+      RelationDescriptor table, List<RelationDescriptor> sequences) {
+    return listAlteredObjects(catalog, sequences).stream()
+        .filter(reader -> reader.relationId() != table.relationId())
+        .toList();
+  }
+
+  /** {@code readers} also lose their defaults that call one of {@code sequences}. */
+  private BoundStatement.Drop addAlterations(
+      BoundStatement.Drop drop,
+      List<RelationDescriptor> sequences,
+      List<RelationDescriptor> readers) {
+    List<RelationDescriptor> lostObjects =
+        ImmutableLists.concatenate(drop.objects(), listSequencesOfDroppedColumns(drop.objects()));
     return new BoundStatement.Drop(
         drop.namedObjects(),
         drop.objects(),
-        listAlteredObjects(catalog, drop.objects()).stream()
+        Stream.concat(listAlteredObjects(catalog, lostObjects).stream(), readers.stream())
+            .distinct()
+            .filter(Predicate.not(drop.objects()::contains))
             .map(
                 object ->
-                    new CascadeBinder(storedViews.createContext(catalog), drop.objects())
+                    new CascadeBinder(
+                            storedViews.createContext(catalog),
+                            ImmutableLists.concatenate(lostObjects, sequences))
                         .bindRemoval(object))
             .toList(),
         drop.commandTag(),
         drop.notices());
   }
 
+  /** Returns the sequences that belong to a column whose type is among {@code droppedObjects}. */
+  private List<RelationDescriptor> listSequencesOfDroppedColumns(
+      List<RelationDescriptor> droppedObjects) {
+    List<RelationDescriptor> sequences = new ArrayList<>();
+    for (RelationDescriptor.Table table :
+        Iterables.filter(
+            listAlteredObjects(catalog, droppedObjects), RelationDescriptor.Table.class)) {
+      for (RelationDescriptor.Sequence sequence : catalog.listOwnedSequences(table.relationId())) {
+        Long typeId =
+            table
+                .descriptor()
+                .columns()
+                .get(table.columnIds().indexOf(sequence.getOwnerColumnId()))
+                .findUserTypeId();
+        if (droppedObjects.stream()
+            .anyMatch(object -> Objects.equals(typeId, object.relationId()))) {
+          sequences.add(sequence);
+        }
+      }
+    }
+    return sequences;
+  }
+
+  /** {@code impliedObjects} are dropped because of what the statement names. */
   private BoundStatement.Drop bindRemovals(
       List<RelationDescriptor> namedObjects,
       List<RelationDescriptor> impliedObjects,
@@ -157,13 +208,18 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
     for (RelationDescriptor.Table table : catalog.listTablesWithDefault(sequence)) {
       for (ColumnDescriptor column : table.descriptor().columns()) {
         if (SequenceReferences.usesSequence(column, sequence) && !isDropped.test(table, column)) {
-          throw new SqlException(
-              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-              "cannot drop %s because the default of column %s of %s depends on it; use CASCADE to drop both"
-                  .formatted(describeObject(sequence), column.name(), describeObject(table)));
+          throw createDefaultFailure(sequence, table, column);
         }
       }
     }
+  }
+
+  static SqlException createDefaultFailure(
+      RelationDescriptor sequence, RelationDescriptor table, ColumnDescriptor column) {
+    return new SqlException(
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot drop %s because the default of column %s of %s depends on it; use CASCADE to drop both"
+            .formatted(describeObject(sequence), column.name(), describeObject(table)));
   }
 
   private void rejectDependentPolicies(List<RelationDescriptor> objects) {

@@ -10,6 +10,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Values;
+import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,9 +21,12 @@ import java.util.Optional;
  *
  * <p>Each step of f must treat the rows of that input one by one. With a domain, the function's
  * arguments would be a join key, so each element of an array would carry a copy of the array.
- * Invalid for a left Apply, which keeps the outer rows with an empty set.
+ * Narrow arguments keep the domain, which evaluates the function once for equal ones. Invalid for a
+ * left Apply, which keeps the outer rows with an empty set.
  */
 final class LateralExpansion {
+  private static final int MAX_NARROW_TEXT_LENGTH = 256;
+
   private final RewriteContext context;
   private final PlanNode outerRows;
 
@@ -34,6 +38,8 @@ final class LateralExpansion {
   static Optional<PlanNode> tryRewrite(Apply apply, RewriteContext context) {
     if (apply.kind() != JoinKind.INNER
         || !apply.guard().equals(Constant.TRUE)
+        || context.properties.getFreeColumns(apply.right()).stream()
+            .allMatch(column -> isNarrow(column.type()))
         || !Plans.containsMatch(
             apply.right(),
             node -> node instanceof Expand && context.properties.isCorrelated(node))) {
@@ -42,6 +48,18 @@ final class LateralExpansion {
     return new LateralExpansion(context, apply.left())
         .replaceSingleRow(apply.right())
         .map(plan -> Plans.createFilter(plan, Expressions.getConjuncts(apply.condition())));
+  }
+
+  private static boolean isNarrow(SqlType type) {
+    return switch (type.kind()) {
+      case UUID, NAME, BYTE_CHAR -> true;
+      case VARCHAR, CHAR -> type.precision() > 0 && type.precision() <= MAX_NARROW_TEXT_LENGTH;
+      default ->
+          switch (type.getPhysicalType()) {
+            case LONG, DOUBLE, NUMERIC, INTERVAL -> true;
+            default -> false;
+          };
+    };
   }
 
   /** The result also has the columns of the outer rows. */

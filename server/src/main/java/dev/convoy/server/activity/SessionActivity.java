@@ -217,7 +217,14 @@ public final class SessionActivity {
         SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
   }
 
-  SessionStatus getStatus(int nodeId) {
+  /** Returns whether {@code trace} is a statement of this session. A process id may be reused. */
+  public boolean hasStarted(StatementTrace trace) {
+    return trace.getProcessId() == processId
+        && trace.belongsTo(getOwner())
+        && !trace.getStartTime().isBefore(startTime);
+  }
+
+  public SessionStatus getStatus(int nodeId) {
     StatementTrace trace = currentTrace;
     return new SessionStatus(
         nodeId,

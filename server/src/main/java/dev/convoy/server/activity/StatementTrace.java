@@ -324,6 +324,10 @@ public final class StatementTrace {
     return id;
   }
 
+  int getProcessId() {
+    return processId;
+  }
+
   RoleIdentity getOwner() {
     return owner;
   }
@@ -342,7 +346,7 @@ public final class StatementTrace {
   }
 
   /** A null {@code visibleOwner} stands for all users. */
-  boolean belongsTo(@Nullable RoleIdentity visibleOwner) {
+  public boolean belongsTo(@Nullable RoleIdentity visibleOwner) {
     return visibleOwner == null || visibleOwner.equals(owner);
   }
 

@@ -10,6 +10,7 @@ import dev.convoy.plan.catalog.ForwardingCatalog;
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.settings.Setting;
@@ -72,6 +73,37 @@ final class CatalogLookups implements ForwardingCatalog {
             name -> {
               throw SchemaVersions.createConflict(name);
             });
+  }
+
+  /**
+   * Raises 40001 if a recorded table has other policies, and one has other columns, in the latest
+   * catalog. The quoted body of a function that such a policy calls would resolve its column names
+   * in the snapshot.
+   */
+  void requireSameColumnsForNewPolicies(SchemaVersions versions) {
+    if (functionNames.stream()
+            .allMatch(name -> catalog.listFunctions(name.schema(), name.name()).isEmpty())
+        || findChangedName(versions, RowSecurity::of).isEmpty()) {
+      return;
+    }
+    findChangedName(versions, table -> List.of(table.columnNames(), table.columnIds()))
+        .ifPresent(
+            name -> {
+              throw SchemaVersions.createConflict(name.name());
+            });
+  }
+
+  private Optional<CatalogContents.Name> findChangedName(
+      SchemaVersions versions, Function<RelationDescriptor, Object> property) {
+    return names.stream()
+        .filter(
+            name ->
+                !versions
+                    .snapshot()
+                    .findRelation(name)
+                    .map(property)
+                    .equals(versions.latest().findRelation(name).map(property)))
+        .findFirst();
   }
 
   /**

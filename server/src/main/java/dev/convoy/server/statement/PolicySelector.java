@@ -70,6 +70,7 @@ public record PolicySelector(StatementContext context) implements PolicyProvider
         StoredViews.tryBinding(
             () -> lookups.createBinder().bind(query, List.of(), (_, _, _) -> {}, policies));
     lookups.requireUnchanged(versions);
+    lookups.requireSameColumnsForNewPolicies(versions);
   }
 
   private Optional<List<RowPolicy>> selectPolicies(

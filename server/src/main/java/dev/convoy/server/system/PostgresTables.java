@@ -9,6 +9,7 @@ import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 
 import dev.convoy.server.activity.SessionStatus;
 import dev.convoy.server.settings.Setting;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 
 /** The tables of {@code pg_catalog} about sessions and settings. */
@@ -47,9 +48,15 @@ final class PostgresTables {
   }
 
   private static List<SessionStatus> listSessions(SystemContext context) {
-    return context
-        .sessions()
-        .listSessions(context.cluster().getStatus(), context.getVisibleOwner());
+    List<SessionStatus> sessions =
+        context.sessions().listSessions(context.cluster().getStatus(), context.getVisibleOwner());
+    // After SET ROLE, the session does not belong to the visible owner.
+    return !context.isOwnStatement(context.trace())
+            || sessions.stream()
+                .anyMatch(status -> status.processId() == context.session().getProcessId())
+        ? sessions
+        : ImmutableLists.concatenate(
+            sessions, List.of(context.session().getStatus(context.nodeId())));
   }
 
   private static VirtualTable<String> createCursorTable() {

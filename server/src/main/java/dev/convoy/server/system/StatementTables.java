@@ -28,11 +28,11 @@ final class StatementTables {
         createTable(
             "query_log",
             context ->
-                context
-                    .queryLog()
-                    .getLocalLog()
-                    .listRecentTraces(context.getVisibleOwner())
-                    .stream()
+                context.queryLog().getLocalLog().listRecentTraces(null).stream()
+                    .filter(
+                        trace ->
+                            trace.belongsTo(context.getVisibleOwner())
+                                || context.isOwnStatement(trace))
                     .map(trace -> trace.toRecord(false))
                     .toList()),
         createTable(

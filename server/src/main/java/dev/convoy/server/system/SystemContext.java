@@ -80,6 +80,15 @@ public record SystemContext(
     return authorizer.isSuperuser() ? null : RoleIdentity.of(authorizer.getRole());
   }
 
+  /**
+   * Returns whether {@code statement} ran in this session as the role of {@code authorizer}. In a
+   * refresh, that is the view's owner, who may not see the caller's statements.
+   */
+  boolean isOwnStatement(StatementTrace statement) {
+    return session.hasStarted(statement)
+        && authorizer.getRoleName().equals(statement.getRoleName());
+  }
+
   SearchPath getSearchPath() {
     return authorizer.resolveSearchPath(settings.getValue(Setting.SEARCH_PATH));
   }
