@@ -11,3 +11,5 @@ Found by independent test, optimizer-11.
 **Test.** `unread_error_classes.slt`.
 
 **Cost.** Only in the second execution, after an error. Not measured.
+
+**Open.** A `RANGE` frame whose bound overflows in an unread partition still raises `22004`: `optimizer-11_unread_range_frame.slt`.
