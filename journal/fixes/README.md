@@ -105,6 +105,7 @@
 - [storage-2: changing varchar to text left a partial index with the wrong rows](storage/partial_index_after_varchar_to_text_storage-2.md)
 - [ledger-2: the build of a partial index failed on deleted or uncommitted rows](storage/partial_index_fails_on_invisible_rows_ledger-2.md)
 - [A delete's result depended on the progress of compaction](storage/pending_row_copies_recovery-1.md)
+- [rollout-1: A partial index that two releases had written lacked rows](storage/predicate_of_two_releases_rollout-1.md)
 - [disks-2: a replayed range delete was lost beside a corrupt segment header](storage/range_delete_beside_corrupt_header_disks-2.md)
 - [A replay accepted a rejected write, which then blocked a committed one](storage/replayed_rejections.md)
 - [Retained snapshots counted as definitions, and used newer statistics](storage/retained_snapshots_tools-4.md)
@@ -141,6 +142,8 @@
 - [history-11: DROP INDEX made an update of a transaction's own rows fail](transactions/dropped_index_conflict_history-11.md)
 - [batches-3: the duplicate key of a plain INSERT was retried as the conflict of an upsert](transactions/duplicate_retried_as_conflict_batches-3.md)
 - [batches-14: the 55000 of a later statement was reported for the first of its batch](transactions/error_goes_to_first_statement_batches-14.md)
+- [commit-4: a failed upsert calls `nextval` twice for each key](transactions/failed_upsert_skips_values_commit-4.md)
+- [commit-2: an upsert waited for rows although it had to fail](transactions/failed_upsert_waited_commit-2.md)
 - [`CREATE INDEX` failed an open transaction that had truncated the table](transactions/index_beside_truncate_drivers-4.md)
 - [A large `UPDATE` that shifts keys failed with 23505](transactions/large_key_update_plain-4.md)
 - [`CREATE INDEX` failed beside an uncommitted `TRUNCATE`, although the index was stored](transactions/late_index_beside_truncate_repairs-3.md)
@@ -165,6 +168,7 @@
 - [history-3: a REPEATABLE READ transaction missed the setval of another node](transactions/setval_missed_under_repeatable_read_history-3.md)
 - [reports-7: setval after ALTER SEQUENCE survived the rollback](transactions/setval_survives_rolled_back_alter_reports-7.md)
 - [history-7: a pause of 5 s collected a node's snapshots](transactions/short_pause_history-7.md)
+- [commit-1: `DO NOTHING` reached `lock_timeout` beside short updates](transactions/skipping_insert_timed_out_commit-1.md)
 - [cluster-3: a slow autocommit write failed with 40001 at the switch of a resharding](transactions/slow_write_fails_at_switch_cluster-3.md)
 - [A swap with a table from LIKE undoes an added column](transactions/swap_after_like_columns-leads.md)
 - [A table swap undid a concurrent ADD COLUMN or DROP COLUMN](transactions/swap_beside_column_change_audit-8.md)
@@ -173,6 +177,7 @@
 - [The truncation of an unrelated table fails a complete swap](transactions/unrelated_truncate_swaps-2.md)
 - [transactions-5, transactions-7, transactions-10: upserts decided on the snapshot alone](transactions/upsert_conflicts_transactions-5.md)
 - [batches-4: ON CONFLICT DO UPDATE failed on the old version of a locked row](transactions/upsert_fails_without_waiting_batches-4.md)
+- [commit-3: an upsert of a key that its snapshot has twice gets 40001](transactions/upsert_of_repeated_key_commit-3.md)
 - [history-6: from its third attempt on, ON CONFLICT did not wait for an open delete](transactions/upsert_skips_locked_row_history-6.md)
 - [migrations-8: a REPEATABLE READ upsert discarded its row because of a dropped unique key](transactions/upsert_uses_dropped_unique_key_migrations-8.md)
 - [A view over a copy replaced a table without a conflict](transactions/view_replaces_table_replay-1.md)
@@ -572,6 +577,7 @@
 - [backups-1: restored rows had the ids of new ones](transfer/row_ids_after_file_restore_backups-1.md)
 - [assumptions-11: a schedule replaced that of the same bucket on another server](transfer/schedules_of_two_servers_assumptions-11.md)
 - [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
+- [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
 - [backups-9: a user's `setval` took the calls of a restore](transfer/setval_overload_backups-9.md)
 - [subscriptions-6: a source renamed the labels of other tables](transfer/shared_enum_label_renamed_subscriptions-6.md)
 - [`import` dropped a row of empty strings and a trailing comma, and rounded intervals](transfer/small_import_changes_upgrades-12.md)

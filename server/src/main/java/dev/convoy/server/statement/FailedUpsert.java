@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expressions;
@@ -10,6 +11,8 @@ import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.server.copy.NotNullConstraint;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
@@ -17,6 +20,8 @@ import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.Vector;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An INSERT that has failed. ON CONFLICT DO UPDATE computes its action from the rows of the
@@ -45,7 +50,11 @@ public record FailedUpsert(
       return;
     }
     try {
-      checkRows((BoundStatement.Write) context.bindStatement(removeAction(onConflict), parameters));
+      checkProposedRows(bindInsert(null));
+      checkRows(
+          bindInsert(
+              new Statement.OnConflict(
+                  onConflict.columnNames(), onConflict.constraintName(), List.of(), null)));
     } catch (SqlException later) {
       // Any other error is one of the proposed rows, which may follow the row of the failure.
       if (WAIT_ERROR_STATES.contains(later.getState())) {
@@ -58,16 +67,18 @@ public record FailedUpsert(
     return List.of("22", "23").contains(failure.getState().getCode().substring(0, 2));
   }
 
-  private Statement.Insert removeAction(Statement.OnConflict onConflict) {
-    return new Statement.Insert(
-        insert.with(),
-        insert.target(),
-        insert.columnNames(),
-        insert.overriding(),
-        insert.source(),
-        new Statement.OnConflict(
-            onConflict.columnNames(), onConflict.constraintName(), List.of(), null),
-        List.of());
+  private BoundStatement.Write bindInsert(Statement.@Nullable OnConflict onConflict) {
+    return (BoundStatement.Write)
+        context.bindStatement(
+            new Statement.Insert(
+                insert.with(),
+                insert.target(),
+                insert.columnNames(),
+                insert.overriding(),
+                insert.source(),
+                onConflict,
+                List.of()),
+            parameters);
   }
 
   private void checkRows(BoundStatement.Write write) {
@@ -83,6 +94,26 @@ public record FailedUpsert(
       }
     }
     context.transaction().flush();
+  }
+
+  /** An invalid proposed row fails the statement whatever the other transactions do. */
+  private void checkProposedRows(BoundStatement.Write write) {
+    if (new PlanProperties().isVolatile(write.query().plan())) {
+      return;
+    }
+    WriteTarget target = WriteTarget.open(context, write.table());
+    target.setChecks(
+        context.getCatalog().listConstraints(write.table(), TableConstraint.Check.class));
+    int firstColumn = write.getAddressColumnCount();
+    int[] ordinals =
+        IntStream.range(firstColumn, firstColumn + write.table().columns().size()).toArray();
+    try (BatchSource rows = new QueryRunner(context).openQuery(write.query())) {
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        Batch proposed = batch.selectColumns(ordinals);
+        NotNullConstraint.checkRows(write.table(), proposed);
+        target.enforceChecks(proposed);
+      }
+    }
   }
 
   /** Keeps the row id and the shard key, so that no default is evaluated without need. */

@@ -5,6 +5,7 @@ import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.copy.NotNullConstraint;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -62,7 +63,16 @@ record UpsertChecks(
     return trace.getRetryCount() <= MIN_CHECKED_RETRY_COUNT
         || (trace.hasLastAttemptWaited()
             && trace.getRetryCount() <= MAX_CHECKED_RETRY_COUNT
-            && trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos());
+            && trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos()
+            && !hasUsedHalfOfLockTimeout());
+  }
+
+  /** The retries end at lock_timeout, and an attempt without the check must still fit. */
+  private boolean hasUsedHalfOfLockTimeout() {
+    Duration timeout = Duration.ofMillis(context.settings().getMilliseconds(Setting.LOCK_TIMEOUT));
+    return timeout.isPositive()
+        && context.trace().getDurationNanos() - context.trace().getTableWaitNanos()
+            > timeout.toNanos() / 2;
   }
 
   /**
