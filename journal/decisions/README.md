@@ -113,6 +113,7 @@
 - [An OID is not reused](catalog/oids_are_not_reused.md)
 - [One catalog for a statement under REPEATABLE READ](catalog/one_catalog_for_a_statement.md)
 - [Table privileges and role limits](catalog/privileges.md)
+- [Where a call of a sequence function is checked](catalog/privileges_of_sequence_calls.md)
 - [Row policies, custom settings and column privileges](catalog/row_policies_and_column_privileges.md)
 - [Schemas, and views that are bound by id](catalog/schemas_and_views_by_id.md)
 - [The complete effect of a statement](catalog/statement_effects.md)

@@ -28,6 +28,7 @@
 - [reports-15: a JSON aggregate failed for a group that no outer row selects](optimizer/json_aggregate_of_unread_group_reports-15.md)
 - [N9: rewrites relied on a primary key that a REPEATABLE READ snapshot had twice](optimizer/key_visible_twice_N9.md)
 - [K35, K38, K39: late timeouts of long unions, and two missing tests](optimizer/late_timeouts_of_long_unions_K35.md)
+- [rollout-2: a lateral set-returning function ran again for equal arguments](optimizer/lateral_set_repeated_equal_arguments_rollout-2.md)
 - [optimizer-4: ORDER BY ... DESC LIMIT 1 compared all pairs for a nullable column](optimizer/limit_with_nulls_first_optimizer-4.md)
 - [stress-10: a filter of 60,000 conjuncts ignored its timeout](optimizer/long_expressions_stress-10.md)
 - [An inner condition that fails for many unread rows is slow](optimizer/many_unread_errors_spools-10.md)
@@ -55,6 +56,7 @@
 - [optimizer-1: a reused plan replaced an expression by one of its settings](optimizer/reused_plan_replaced_expression_optimizer-1.md)
 - [optimizer-2: a reused plan took `current_user` from a custom setting](optimizer/reused_plan_replaced_role_optimizer-2.md)
 - [apps-2, apps-6: conjuncts above a view's filter with a scalar subquery](optimizer/scalar_filter_above_view_item_apps-2.md)
+- [optimizer-9: a correlated subquery read a sequence once for each outer row](optimizer/sequence_read_for_each_row_optimizer-9.md)
 - [optimizer-6: `setval` was called for a row whose condition had failed](optimizer/setval_for_failed_row_optimizer-6.md)
 - [binder-11: XX000 from a WITH query inside a subquery with several forms](optimizer/spool_shared_by_forms_binder-11.md)
 - [optimizer-5: a reader's subquery was merged into that of a policy](optimizer/subquery_merged_below_barrier_optimizer-5.md)
@@ -301,6 +303,7 @@
 - [design-10: a later write of a batch used a schema without `USAGE`](catalog/batch_skipped_schema_usage_design-10.md)
 - [design-6: another session's DROP DOMAIN ... CASCADE shifted the columns of a temporary table](catalog/cascade_into_temporary_table_design-6.md)
 - [catalog-5: a cascade restored the policies that its statement had removed](catalog/cascade_restored_policy_catalog-5.md)
+- [access-17: the error of `DROP DOMAIN ... CASCADE` showed another role's rows](catalog/cascade_showed_foreign_row_access-17.md)
 - [Each open transaction kept its own copy of the catalog](catalog/catalog_copies_stress-8.md)
 - [suites-6, suites-8, drivers-7, K23, K66: names, formats and messages](catalog/catalog_types_suites-6.md)
 - [templates-5: `ALTER DEFAULT PRIVILEGES` conflicted with new relations](catalog/default_privileges_conflict_templates-5.md)
@@ -313,13 +316,17 @@
 - [leads-9: a domain over a domain followed later changes of its base's default](catalog/domain_follows_base_default_leads-9.md)
 - [design-18: DROP SEQUENCE ... CASCADE always gave 40001 if a table used the sequence in two ways](catalog/drop_alters_table_twice_design-18.md)
 - [catalog-1: a `REPEATABLE READ` drop conflicted with that of an unrelated table](catalog/drop_beside_unrelated_drop_catalog-1.md)
+- [catalog-8: DROP COLUMN ... CASCADE of a serial column always raised 40001](catalog/drop_of_serial_column_conflicted_catalog-8.md)
 - [design-11: DROP OWNED ... CASCADE dropped a column of a subscribed table](catalog/drop_owned_changes_subscribed_table_design-11.md)
 - [migrations-5: a DROP without CASCADE removed a default or sequence that another transaction had attached](catalog/drop_removes_concurrent_default_migrations-5.md)
+- [catalog-9: the drop of a column ignored the defaults that read its sequence](catalog/dropped_column_left_currval_catalog-9.md)
 - [clients-16: a new role sees the statements of a dropped role of the same name](catalog/dropped_role_statements_clients-16.md)
 - [stress-1: Columns of a large enum exhausted the heap of all nodes](catalog/enum_columns_heap_stress-1.md)
 - [stress-4: Many constants of an enum exhausted the heap](catalog/enum_constants_heap_stress-4.md)
 - [catalog-2: a function of another schema caused 40001](catalog/function_of_other_schema_catalog-2.md)
 - [Plans and errors showed values that a role could not select](catalog/hidden_values_clients-9.md)
+- [access-12: a role with `INSERT` on some columns could not use an identity column](catalog/identity_with_column_privileges_access-12.md)
+- [access-7: any role could drop an index of another session's temporary table](catalog/index_of_foreign_temporary_table_access-7.md)
 - [SQLAlchemy could not reflect a table with an index](catalog/index_reflection_connectors-5.md)
 - [values-7: a key on a json column was accepted, and then pg_index raised XX000](catalog/json_index_breaks_catalog_values-7.md)
 - [design-21: RENAME VALUE missed a definition that an open transaction had created](catalog/label_rename_misses_open_definition_design-21.md)
@@ -328,6 +335,7 @@
 - [K46: the superuser's old password works on the HTTP port of a node that is not up](catalog/old_password_on_http_K46.md)
 - [leads-14: Open transactions with schema changes exhausted the heap together](catalog/open_schema_changes_heap_leads-14.md)
 - [apps-4: SQLAlchemy could not create a reflected table with an index](catalog/operator_classes_apps-4.md)
+- [catalog-10: after SET ROLE, a session did not see itself](catalog/own_session_hidden_after_set_role_catalog-10.md)
 - [REVOKE from an owner was ignored (orm-3), and a former owner kept its grants (orm-9)](catalog/owner_privileges_orm-3.md)
 - [nonces-2: after a prompt restart, the HTTP port took a replaced password](catalog/password_changed_before_stop_nonces-2.md)
 - [During an upgrade, the HTTP port took a replaced password](catalog/password_during_upgrade_upgrades-10.md)
@@ -335,6 +343,7 @@
 - [clients-7, clients-10: pipelined inserts ignore schema changes and `REVOKE`](catalog/pipeline_catalog_clients-7.md)
 - [design-9: the newest policy was bound with the functions of an old snapshot](catalog/policy_bound_in_old_snapshot_design-9.md)
 - [access-2: below a view, the function of a policy ran as the view's owner](catalog/policy_function_below_view_access-2.md)
+- [catalog-6: the function of a new policy read the snapshot's column of the same name](catalog/policy_function_read_replaced_column_catalog-6.md)
 - [access-13: a policy's subquery needed `USAGE` on the schema of its table](catalog/policy_subquery_needed_usage_access-13.md)
 - [dialect-3: a primary key does not keep its name](catalog/primary_key_names_dialect-3.md)
 - [access-4: `pg_has_role` ignored a `REVOKE` under `REPEATABLE READ`](catalog/privilege_functions_ignored_revoke_access-4.md)
@@ -344,13 +353,16 @@
 - [`convoy credentials` replaced the authority and the password](catalog/reissued_credentials.md)
 - [Privileges followed a name, and not a relation](catalog/relation_identity_clients-1.md)
 - [design-5: renaming a function or type changed the meaning of views, policies and bodies](catalog/rename_changes_implied_names_design-5.md)
+- [access-20: a replaced function gave a check a side effect](catalog/replaced_function_in_check_access-20.md)
 - [design-17: a rewrite failed on a NOT VALID check of another column's domain](catalog/rewrite_checks_not_valid_domain_design-17.md)
 - [stress-6: Renaming a schema with thousands of tables stopped the cluster](catalog/schema_rename_policy_check_stress-6.md)
+- [access-11: `nextval` and `setval` needed no `USAGE` on the schema](catalog/sequence_without_schema_usage_access-11.md)
 - [catalog-3: a rollback undid `setval` after `OWNED BY`](catalog/setval_after_owned_by_catalog-3.md)
 - [design-16: stored definitions missed some references](catalog/stored_texts_miss_references_design-16.md)
 - [access-9: after `SET ROLE`, a session still changed subscriptions](catalog/subscription_statement_as_login_role_access-9.md)
 - [A user's table replaced a catalog view](catalog/table_hides_catalog_view_leads-14.md)
 - [DROP INDEX for a temporary table dropped a permanent index](catalog/temporary_index_names_orm-6.md)
+- [access-15: after `SET ROLE`, a role read another role's temporary table](catalog/temporary_table_without_owner_access-15.md)
 - [reports-1: after a text column became an enum, its checks and indexes did not follow RENAME VALUE](catalog/text_to_enum_keeps_literals_reports-1.md)
 - [design-15: ALTER COLUMN TYPE read the literals of defaults and checks as values of the new type](catalog/type_change_reads_literals_again_design-15.md)
 - [catalog-4: a type change rounded a default to the old scale](catalog/type_change_rounded_default_catalog-4.md)
@@ -358,7 +370,9 @@
 - [backups-12: after an upgrade, a view over a user's table named pg_locks read the catalog relation](catalog/upgraded_view_reads_catalog_backups-12.md)
 - [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
 - [Schema changes altered or broke existing views](catalog/view_meaning_transactions-8.md)
+- [access-14: a view read a sequence with the privileges of its reader](catalog/view_read_sequence_as_reader_access-14.md)
 - [An upgrade broke views with `*` on a system table](catalog/views_of_system_tables_operator-15.md)
+- [access-5: the warm-up repeated a role's query as the superuser](catalog/warm_up_as_superuser_access-5.md)
 - [design-7: the JSON of a whole row in a view omitted added columns and kept old names](catalog/whole_row_json_in_view_design-7.md)
 - [apps-1: a catalog query missed the first column of a primary key](catalog/zero_based_vectors_apps-1.md)
 
