@@ -6,7 +6,7 @@ Found by independent test, access-6.
 
 **Cause.** The owners were dropped without a look at row security.
 
-**Fix.** A view of a table with row security is left out, unless it had the table's owner and that is not forced. For a materialized view, the tables in functions count too.
+**Fix.** A view of a table with row security is left out, unless its owner is the importing role, or it had the table's owner and that is not forced. For a materialized view, the tables in functions count too.
 
 **Test.** `ImportedMeaningTest.leavesOutAViewWhoseOwnerThePoliciesBind`.
 

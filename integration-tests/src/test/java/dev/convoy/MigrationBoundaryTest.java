@@ -15,7 +15,8 @@ class MigrationBoundaryTest {
       List.of(
           "BackupCommand",
           "DefinitionRestorer",
-          "RestoreCommand",
+          "LogicalRestore",
+          "RepositoryRestore",
           "CatalogState",
           "LegacyReplay",
           "MetadataCheckpoint",

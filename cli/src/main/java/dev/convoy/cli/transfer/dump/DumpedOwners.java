@@ -35,6 +35,12 @@ final class DumpedOwners {
     return isAssignment;
   }
 
+  /** Returns whether the dump has owners, and that of {@code label} is not {@code roleName}. */
+  boolean hasOtherOwner(String label, String roleName) {
+    String owner = ownersByLabel.get(label);
+    return owner == null ? hasOwners : !unquoteName(owner).equals(roleName);
+  }
+
   boolean hasOwners() {
     return hasOwners;
   }

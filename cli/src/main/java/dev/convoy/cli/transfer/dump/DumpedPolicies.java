@@ -30,11 +30,11 @@ final class DumpedPolicies {
    * Returns the reason to leave out {@code view} if it reads a table whose policies may have
    * applied to its owner. They would not apply to the importing role.
    */
-  Optional<String> findBypassedTable(String view, Predicate<String> isRead) {
+  Optional<String> findBypassedTable(String view, String importingRole, Predicate<String> isRead) {
     return enabledTables.stream()
         .filter(
             table ->
-                owners.hasOwners()
+                owners.hasOtherOwner(view, importingRole)
                     && (forcedTables.contains(table) || !owners.hasSameOwner(view, table)))
         .filter(isRead)
         .findFirst()

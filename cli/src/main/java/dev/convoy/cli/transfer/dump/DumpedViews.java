@@ -122,13 +122,14 @@ final class DumpedViews {
       if (readsParentOnly(sql)) {
         return Optional.of(PARENT_ONLY_REASON);
       }
+      String importingRole = client.connection().getMetaData().getUserName();
       Optional<String> reason =
           objects
               .findOmittedCall(sql)
               .or(
                   () ->
                       policies.findBypassedTable(
-                          view, table -> isReadAsOwner(table, sql, readRelations)));
+                          view, importingRole, table -> isReadAsOwner(table, sql, readRelations)));
       return reason.isPresent() ? reason : client.tryExecute(converted);
     } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
