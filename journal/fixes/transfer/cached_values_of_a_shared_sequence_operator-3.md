@@ -10,4 +10,4 @@ Found by independent test, operator-3.
 
 **Test.** `RestorableBackupTest.discardsTheCachedValuesOfASharedSequence`.
 
-**Cost.** The restoring role must own the shared sequence.
+**Cost.** The restoring role must own the shared sequence. The restore waits for the open transactions that have used it, and later calls wait behind the restore (archive-6).

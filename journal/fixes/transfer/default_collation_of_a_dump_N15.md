@@ -6,7 +6,7 @@ Known in release 0.3.0, N15.
 
 **Cause.** `CREATE DATABASE` was not read.
 
-**Fix.** A linguistic default is refused without `--byte-order-text`, and a default of `C.utf8` becomes the collation of the columns. A dump without `--create` does not name its collation, so it still gets only a message.
+**Fix.** Another default than `C` is refused without `--byte-order-text`, [also `C.utf8`](unicode_default_of_a_dump_archive-1.md). A dump without `--create` does not name its collation, so it still gets only a message.
 
 **Test.** `ImportedMeaningTest.refusesALinguisticDefaultCollation`.
 

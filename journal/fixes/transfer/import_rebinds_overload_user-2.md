@@ -10,4 +10,4 @@ Found by independent test, user-2.
 
 **Test.** `ImportedMeaningTest.bindsNoCallToAnotherOverload`.
 
-**Cost.** The callers of the kept overloads of that name are left out too.
+**Cost.** The views, defaults and checks that call a kept overload of that name are left out too.

@@ -135,9 +135,32 @@ final class ImportedMeaningTest {
   }
 
   @Test
-  void keepsTheDefaultCollationOfUnicode() throws Exception {
-    importDump("CREATE DATABASE shop WITH LOCALE = 'C.UTF-8';\n" + TABLE).getCheckedOutput();
-    assertThat(client.queryValue("SELECT upper(note) FROM kept.bills")).isEqualTo("Ä");
+  void comparesAllTextAlikeAfterADefaultOfUnicode() throws Exception {
+    String dump = "CREATE DATABASE shop WITH LOCALE = 'C.UTF-8';\n" + TABLE;
+    assertThat(importDump(dump).exitStatus()).isEqualTo(1);
+    importDump(dump, "--byte-order-text").getCheckedOutput();
+    assertThat(client.queryValue("SELECT upper(note) = upper('ä') FROM kept.bills")).isEqualTo("t");
+  }
+
+  @Test
+  void keepsWhatOnlySharesTheNameOfAnOmittedFunction() throws Exception {
+    importDump(
+            TABLE
+                + """
+                CREATE FUNCTION public.round(double precision, integer) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN 0; END';
+                CREATE FUNCTION kept.bills() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+                CREATE FUNCTION kept.add_tax(net numeric) RETURNS numeric LANGUAGE sql AS 'SELECT round(net * 1.5, 1)';
+                CREATE FUNCTION kept.round_real(net real) RETURNS numeric LANGUAGE sql AS 'SELECT round(net, 1)';
+                CREATE FUNCTION public.abs(text) RETURNS integer LANGUAGE plpgsql AS 'BEGIN RETURN 0; END';
+                CREATE FUNCTION kept.get_size() RETURNS numeric LANGUAGE sql AS $$SELECT abs('-1')::numeric$$;
+                ALTER TABLE ONLY kept.bills ADD CONSTRAINT bills_pkey PRIMARY KEY (id);
+                ALTER TABLE ONLY kept.bills ADD CONSTRAINT same_bill FOREIGN KEY (id) REFERENCES kept.bills(id);
+                """)
+        .getCheckedOutput();
+    assertThat(
+            client.queryRows(
+                "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind IN ('function', 'check')"))
+        .containsExactlyInAnyOrder("add_tax(numeric)", "bills");
   }
 
   private CommandResult importDump(String dump, String... options) throws IOException {

@@ -10,6 +10,7 @@ import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,6 +81,42 @@ final class KnownTransferIssueTest {
             CREATE TABLE stops (id integer CONSTRAINT lanes_pkey PRIMARY KEY); CREATE TABLE depots (id integer)""");
     KnownIssues.expectFailure(
         "backups-4", () -> assertThat(result.output()).doesNotContain("already exists"));
+  }
+
+  @Test
+  void restoresARowThatFailsAnUnvalidatedCheckOfASharedDomain() throws Exception {
+    client.execute(
+        """
+        CREATE SCHEMA yard; CREATE DOMAIN yard.weight AS integer; CREATE TABLE crates (weight yard.weight);
+        INSERT INTO crates VALUES (-1); ALTER DOMAIN yard.weight ADD CHECK (VALUE > 0) NOT VALID""");
+    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
+    client.execute("DROP TABLE crates");
+    CommandResult result =
+        runCommand(cluster, "restore", "--directory", directory, "--table=crates");
+    KnownIssues.expectFailure(
+        "archive-5", () -> assertThat(result.output()).doesNotContain("violates check constraint"));
+  }
+
+  @Test
+  void waitsForNoUserOfASharedSequence() throws Exception {
+    client.execute("CREATE SEQUENCE ids; CREATE TABLE bills (id bigint DEFAULT nextval('ids'))");
+    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
+    client.execute("DROP TABLE bills");
+    client.execute("BEGIN; SELECT nextval('ids')");
+    FutureTask<CommandResult> restore =
+        new FutureTask<>(
+            () -> runCommand(cluster, "restore", "--directory", directory, "--table=bills"));
+    Thread.startVirtualThread(restore);
+    try (SqlClient observer = cluster.connectAs(1, "convoy")) {
+      while (!restore.isDone()
+          && observer.queryRows("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.sleep(20);
+      }
+    }
+    boolean hasWaited = !restore.isDone();
+    client.execute("COMMIT");
+    restore.get().getCheckedOutput();
+    KnownIssues.expectFailure("archive-6", () -> assertThat(hasWaited).isFalse());
   }
 
   private CommandResult restoreBackupOf(String setupSql) throws SQLException {

@@ -211,6 +211,33 @@ final class RestorableBackupTest {
   }
 
   @Test
+  void selectsOnlyTheTypesThatAQuotedBodyUses() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE TYPE state AS ENUM ('a'); CREATE TYPE phase AS ENUM ('a'); CREATE TYPE stage AS ENUM ('a');
+        CREATE FUNCTION is_valid(state text) RETURNS boolean LANGUAGE sql
+          AS 'SELECT state::phase::text = CAST(state AS stage)::text AS state';
+        CREATE TABLE bills (code text CHECK (is_valid(code)))""");
+    restored.execute("CREATE TYPE state AS ENUM ('b')");
+    restoreBackup(LOGICAL, "--table=bills").getCheckedOutput();
+    assertThat(restored.execute("INSERT INTO bills VALUES ('a')")).isEqualTo(1);
+  }
+
+  @Test
+  void restoresAsTheDefaultRoleOfAnOrdinaryUser() throws SQLException {
+    original.execute(
+        """
+        CREATE ROLE sales; CREATE USER deployer IN ROLE sales; ALTER ROLE deployer SET role = sales;
+        GRANT CREATE ON SCHEMA public TO sales; CREATE TABLE bills (id integer); ALTER TABLE bills OWNER TO sales""");
+    runCommand(source, "backup", LOGICAL, backup, "--user=deployer").getCheckedOutput();
+    original.execute("DROP TABLE bills");
+    runCommand(source, "restore", LOGICAL, backup, "--user=deployer").getCheckedOutput();
+    assertThat(original.queryValue("SELECT tableowner FROM pg_tables WHERE tablename = 'bills'"))
+        .isEqualTo("sales");
+  }
+
+  @Test
   void discardsTheCachedValuesOfASharedSequence() throws SQLException {
     takeBackup(
         LOGICAL,

@@ -174,7 +174,7 @@ public final class BackupService implements AutoCloseable {
     if (!schedules.containsKey(name)) {
       return new JobStatus.Report(
           List.of(
-              "%s has no schedule. The scheduled repositories are: %s"
+              "%s has no schedule. The schedules are for: %s"
                   .formatted(
                       address,
                       schedules.values().stream()

@@ -72,13 +72,16 @@ final class DefinitionSelector {
     String name = TableLabel.parse(object.table()).name();
     String pattern =
         switch (object.kind()) {
-          case "function" -> Pattern.quote(name.substring(0, name.lastIndexOf('('))) + "\"?\\s*\\(";
-          case "sequence" -> Pattern.quote(name) + "\"?'";
-          default -> Pattern.quote(name) + "\\b";
+          case "function" ->
+              "(?<!\\w)" + Pattern.quote(name.substring(0, name.lastIndexOf('('))) + "\"?\\s*\\(";
+          case "sequence" -> "(?<!\\w)" + Pattern.quote(name) + "\"?'";
+          // A type follows the operator or keyword of a cast, or precedes a literal.
+          default ->
+              "(?:::\\s*%2$s%1$s\\b|AS\\s+%2$s%1$s\"?[\\s\\[\\]]*\\)|(?<!\\w)%1$s\"?\\s+'')"
+                  .formatted(Pattern.quote(name), "(?:[\\w\"]+\\.)?\"?");
         };
     int bodyStart = object.isTypeOrFunction() ? functionSql.indexOf(" AS '") : 0;
-    return bodyStart >= 0
-        && Pattern.compile("(?i)(?<!\\w)" + pattern).matcher(functionSql).find(bodyStart);
+    return bodyStart >= 0 && Pattern.compile("(?i)" + pattern).matcher(functionSql).find(bodyStart);
   }
 
   private static boolean ownsSequence(Definition user, Definition object) {

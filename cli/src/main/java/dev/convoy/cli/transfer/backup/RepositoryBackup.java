@@ -6,6 +6,7 @@ import dev.convoy.cluster.backup.RepositoryRequest;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -14,6 +15,10 @@ import picocli.CommandLine.Option;
 /** {@code convoy backup --repository}. */
 final class RepositoryBackup {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+  /** Only a node of release 0.3.0 replies so. It identifies a schedule by its URI alone. */
+  private static final String OLD_NO_SCHEDULE_REPLY =
+      "has no schedule. The scheduled repositories are";
 
   @Mixin private RepositoryOptions repository = new RepositoryOptions();
 
@@ -45,8 +50,9 @@ final class RepositoryBackup {
       throws SQLException, IOException, InterruptedException {
     RepositoryRequest request = createRequest();
     Stopwatch sinceProgress = Stopwatch.createStarted();
-    new RepositoryClient(connection)
-        .runRequest(
+    RepositoryClient client = new RepositoryClient(connection);
+    List<String> lines =
+        client.runRequest(
             request,
             byteCount -> {
               if (sinceProgress.elapsed().compareTo(PROGRESS_INTERVAL) >= 0) {
@@ -54,8 +60,14 @@ final class RepositoryBackup {
                 System.err.printf(
                     "%d MB of the backup are in the repository.%n", byteCount / 1_000_000);
               }
-            })
-        .forEach(System.out::println);
+            });
+    if (request instanceof RepositoryRequest.EndSchedule
+        && lines.getFirst().contains(OLD_NO_SCHEDULE_REPLY)) {
+      lines =
+          client.runRequest(
+              new RepositoryRequest.EndSchedule(repository.getLocation().uri()), _ -> {});
+    }
+    lines.forEach(System.out::println);
     if (request instanceof RepositoryRequest.Backup && interval != null) {
       System.out.printf(
           "The cluster repeats the backup every %s, and keeps %s.%n",

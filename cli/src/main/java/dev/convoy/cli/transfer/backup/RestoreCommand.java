@@ -76,7 +76,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Client client = Client.connectWithFixedSettings(connection, hostIndex);
     if (client.isSuperuser()) {
       // A backup names no owner for the objects of the administrator.
-      client.execute("SET ROLE " + SchemaFormatter.quoteName(Role.ADMINISTRATOR.name()));
+      client.changeSettingIfAllowed("ROLE " + SchemaFormatter.quoteName(Role.ADMINISTRATOR.name()));
     }
     client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
     client.changeSettingIfAllowed("convoy.allow_large_rows = on");

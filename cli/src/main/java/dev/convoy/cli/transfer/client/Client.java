@@ -24,8 +24,7 @@ public record Client(Connection connection) implements AutoCloseable {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
   private static final List<String> FIXED_SETTINGS =
       List.of(
-          // First, since the default role may lack the privilege for another setting.
-          "role = 'none'",
+
           // A backup must fail if a policy would hide rows.
           "row_security = off",
           "statement_timeout = 0",
@@ -60,6 +59,11 @@ public record Client(Connection connection) implements AutoCloseable {
   public static Client connectWithFixedSettings(ConnectionOptions options, int hostIndex)
       throws SQLException {
     Client client = connect(options, hostIndex);
+    // A superuser's default role would hide the roles and privileges. That of another role owns its
+    // tables.
+    if (client.isSuperuser("session_user")) {
+      client.changeSettingIfAllowed("role = 'none'");
+    }
     for (String setting : FIXED_SETTINGS) {
       client.changeSettingIfAllowed(setting);
     }
@@ -174,7 +178,11 @@ public record Client(Connection connection) implements AutoCloseable {
   }
 
   public boolean isSuperuser() throws SQLException {
-    return !queryRows("SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = current_user AND rolsuper")
+    return isSuperuser("current_user");
+  }
+
+  private boolean isSuperuser(String roleSql) throws SQLException {
+    return !queryRows("SELECT 1 FROM pg_catalog.pg_roles WHERE rolsuper AND rolname = " + roleSql)
         .isEmpty();
   }
 

@@ -23,7 +23,6 @@ record ColumnConverter(
     DumpedViews views,
     DumpedSequences sequences,
     DumpedObjects objects,
-    DumpedCollation defaultCollation,
     DumpReport report) {
   private static final Pattern CAST_LITERAL =
       compilePattern(
@@ -32,12 +31,7 @@ record ColumnConverter(
   TableColumn convertColumn(String table, DumpedTable.Column column) throws SQLException {
     String label = table + "." + column.name();
     Optional<String> storedType = findStoredType(label, column.type());
-    String collation =
-        column.collation() == null
-                && defaultCollation.isUnicode()
-                && hasDefaultCollation(column.type())
-            ? DumpedCollation.UNICODE_NAME
-            : column.collation();
+    String collation = column.collation();
     boolean isUnicode = TypeMapping.isUnicodeCollation(collation);
     if (storedType.isEmpty()) {
       convertToText(table, column, "the type " + column.type());
@@ -63,12 +57,6 @@ record ColumnConverter(
       }
     }
     return new TableColumn(column.name(), storedType.orElse("text"), constraints);
-  }
-
-  private boolean hasDefaultCollation(String type) throws SQLException {
-    return !type.startsWith("name")
-        && !objects.isCollatedDomain(type)
-        && isValid("NULL::%s COLLATE %s WHERE false".formatted(type, DumpedCollation.UNICODE_NAME));
   }
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */

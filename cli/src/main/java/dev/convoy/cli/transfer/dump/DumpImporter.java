@@ -135,8 +135,7 @@ public final class DumpImporter {
     this.options = options;
     objects = new DumpedObjects(client);
     views = new DumpedViews(namespaces, objects, policies);
-    converter =
-        new ColumnConverter(client, textColumnNames, views, sequences, objects, collation, report);
+    converter = new ColumnConverter(client, textColumnNames, views, sequences, objects, report);
     this.path = path;
     this.client = client;
   }
@@ -242,6 +241,7 @@ public final class DumpImporter {
   private void addConstraint(String table, String constraintSql) throws SQLException {
     Consumer<String> reporter =
         WRITE_DEFINITION.matcher(constraintSql).matches()
+                || objects.findOmittedCall(constraintSql).isPresent()
             ? report::addWriteDifference
             : DumpReport::printOmission;
     if (parentByPartition.containsKey(table) || views.namesChangedColumn(table, constraintSql)) {

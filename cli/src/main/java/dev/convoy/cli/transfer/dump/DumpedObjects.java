@@ -3,6 +3,7 @@ package dev.convoy.cli.transfer.dump;
 import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.function.StringFunctions;
 import java.sql.SQLException;
@@ -30,7 +31,9 @@ final class DumpedObjects {
   private static final Pattern CREATE_AGGREGATE =
       DumpSyntax.compilePattern("CREATE AGGREGATE " + DumpSyntax.QUALIFIED_NAME + "\\(.*");
   private static final Pattern CALL =
-      DumpSyntax.compilePattern("(?<![\\p{L}\\p{N}_$])" + DumpSyntax.QUALIFIED_NAME + "\\s*+\\(");
+      DumpSyntax.compilePattern(
+          "(?<![\\p{L}\\p{N}_$]| REFERENCES )" + DumpSyntax.QUALIFIED_NAME + "\\s*+\\(");
+  private static final Pattern LANGUAGE = Pattern.compile("\\sLANGUAGE ");
   private static final String PROBE_NAME = "convoy_import_probe";
 
   private record Definition(String kind, String schema, String name, String restSql) {
@@ -165,7 +168,7 @@ final class DumpedObjects {
     int failureCount = failures.size();
     for (Definition function : List.copyOf(failures.keySet())) {
       if (function.isFunction()
-          && !tryOmitCaller(function)
+          && (!tryOmitCaller(function) || bindsNoOmittedCall(function))
           && !views.readsParentOnly(function.restSql())
           && !views.namesChangedTable(function.restSql())
           && client.tryExecute(function.formatCreation("CREATE", function.name())).isEmpty()) {
@@ -184,8 +187,16 @@ final class DumpedObjects {
     return findOmittedCall(sql, null);
   }
 
-  /** Only the body of a function can omit the schema of a user's function. */
   private Optional<String> findOmittedCall(String sql, @Nullable Definition caller) {
+    return listOmittedCalls(sql, caller).stream()
+        .findFirst()
+        .map(
+            omitted ->
+                "it may call %s.%s, which is left out".formatted(omitted.schema(), omitted.name()));
+  }
+
+  /** Only the body of a function can omit the schema of a user's function. */
+  private List<Definition> listOmittedCalls(String sql, @Nullable Definition caller) {
     List<MatchResult> calls = failures.isEmpty() ? List.of() : CALL.matcher(sql).results().toList();
     return failures.keySet().stream()
         .filter(omitted -> !omitted.equals(caller))
@@ -198,10 +209,40 @@ final class DumpedObjects {
                                 && (call.group(1) == null
                                     ? caller != null && caller.isFunction()
                                     : SqlText.unquoteName(call.group(1)).equals(omitted.schema()))))
-        .findFirst()
-        .map(
-            omitted ->
-                "it may call %s.%s, which is left out".formatted(omitted.schema(), omitted.name()));
+        .toList();
+  }
+
+  /**
+   * Returns whether the calls of {@code function} select other overloads than the omitted ones. It
+   * then binds although those exist with an invalid body. Only {@code public} is on the search
+   * path.
+   */
+  private boolean bindsNoOmittedCall(Definition function) throws SQLException {
+    StringBuilder probe = new StringBuilder("BEGIN; SET LOCAL check_function_bodies = off; ");
+    for (Definition omitted : listOmittedCalls(function.restSql(), function)) {
+      Matcher language = LANGUAGE.matcher(DumpSyntax.maskQuotedText(omitted.restSql()));
+      if (!omitted.isFunction()
+          || !omitted.schema().equals(SchemaNames.PUBLIC)
+          || !language.find()) {
+        return false;
+      }
+      probe.append(
+          "CREATE FUNCTION %s%s LANGUAGE sql AS 'SELECT %s()'; "
+              .formatted(
+                  SchemaFormatter.qualifyName(omitted.schema(), omitted.name()),
+                  omitted.restSql().substring(0, language.start()),
+                  PROBE_NAME));
+    }
+    try {
+      return client
+          .tryExecute(
+              probe
+                  + "SET LOCAL check_function_bodies = on; "
+                  + function.formatCreation("CREATE", function.name()))
+          .isEmpty();
+    } finally {
+      client.execute("ROLLBACK");
+    }
   }
 
   /** Returns the definitions of the functions that are called {@code name}, in any schema. */
@@ -209,16 +250,6 @@ final class DumpedObjects {
     return definitionsBySql.values().stream()
         .filter(definition -> definition.isFunction() && definition.name().equals(name))
         .map(Definition::restSql);
-  }
-
-  /** Returns whether {@code type} is a domain with a COLLATE clause, or an array of one. */
-  boolean isCollatedDomain(String type) {
-    String prefix = "CREATE DOMAIN " + type.replace("[]", "") + " AS ";
-    return definitionsBySql.keySet().stream()
-        .anyMatch(
-            sql ->
-                sql.startsWith(prefix)
-                    && sql.lines().limit(1).anyMatch(line -> line.contains(" COLLATE ")));
   }
 
   void printOmissions() {
