@@ -12,3 +12,5 @@ role that refreshed it.
 **Test.** `SessionPrivilegeTest.keepsATemporaryTableFromAnotherRoleOfItsSession`, `keepsATemporaryTableFromTheRefreshOfAnotherRolesView`.
 
 **Cost.** One more catalog entry for each temporary table, in the existing format. Not measured.
+
+**Open.** `has_table_privilege` and `pg_class.relowner` do not read that list yet. The files `known-issues/access-15_*.slt` show it.
