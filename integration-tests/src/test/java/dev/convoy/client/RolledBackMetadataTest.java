@@ -32,6 +32,8 @@ final class RolledBackMetadataTest {
           "CREATE TABLE loads (id integer, state status, earlier status[], fixed status)");
       writer.execute("INSERT INTO loads VALUES (1, 'open', '{open}', 'open')");
       writer.execute("CREATE TABLE orders (id serial, state status)");
+      writer.execute("CREATE TABLE parcels (parcel_id integer)");
+      writer.execute("CREATE TABLE totals (day integer, amount integer)");
     }
     Path metadata = cluster.getDataDirectory(1).resolve("replicas/metadata");
     stopNode();
@@ -41,10 +43,18 @@ final class RolledBackMetadataTest {
       writer.execute("ALTER TYPE status ADD VALUE 'late'");
       writer.execute("INSERT INTO loads VALUES (2, 'late', '{open,NULL,late}', 'open')");
       writer.execute("INSERT INTO orders (state) SELECT 'open' FROM generate_series(1, 50)");
+      writer.execute("ALTER TABLE parcels ADD parcel_state status");
+      writer.execute("INSERT INTO parcels VALUES (1, 'late')");
+      writer.execute("CREATE TYPE phase AS ENUM ('draft')");
+      writer.execute("CREATE TABLE events (label status, phases phase[])");
+      writer.execute("INSERT INTO events VALUES ('late', '{draft}')");
+      writer.execute(
+          "CREATE TEMP TABLE sums AS SELECT g AS day, g AS amount FROM generate_series(1, 50000) g");
       // Its entry tells the shard the outcomes of the earlier commits.
       writer.execute("INSERT INTO loads VALUES (3, NULL, NULL, NULL)");
+      // The open session keeps its temporary table on the shard.
+      stopNode();
     }
-    stopNode();
     PathUtils.deleteDirectory(metadata);
     PathUtils.copyDirectory(backup, metadata);
     assertThatThrownBy(cluster::startNodes).hasMessageContaining("has found a loss of data");
@@ -67,7 +77,7 @@ final class RolledBackMetadataTest {
   @Order(1)
   void recoversTheColumnsWithLostLabelAsText() throws SQLException {
     assertThat(client.queryRows("SELECT table_name FROM convoy.data_loss WHERE kind = 'damaged'"))
-        .containsExactly("loads");
+        .containsExactlyInAnyOrder("loads", "parcels");
     String recovered =
         client.queryValue(
             "SELECT table_name FROM convoy.data_loss WHERE source_name = 'loads' AND kind = 'recovered' ORDER BY row_count DESC LIMIT 1");
@@ -83,6 +93,23 @@ final class RolledBackMetadataTest {
 
   @Test
   @Order(2)
+  void recoversLostColumnsOfChangedEnumsAsText() throws SQLException {
+    assertThat(client.queryRows("SELECT * FROM " + getRecoveredTable("parcels")))
+        .containsExactly("1|late");
+    assertThat(client.queryRows("SELECT *, pg_typeof(label) FROM " + getRecoveredTable("events")))
+        .containsExactly("late|{draft}|text");
+    client.execute("DROP TABLE parcels");
+  }
+
+  @Test
+  void servesEmptyTableWithColumnNamesOfTemporaryTable() throws SQLException {
+    assertThat(client.queryValue("SELECT count(*) FROM " + getRecoveredTable("sums")))
+        .isEqualTo("50000");
+    assertThat(client.queryValue("SELECT count(*) FROM totals")).isEqualTo("0");
+  }
+
+  @Test
+  @Order(3)
   void copiesNoUncertainPositionOfSequence(@TempDir Path repository) throws SQLException {
     assertThatThrownBy(runCommand(cluster, "backup", "--repository", repository)::getCheckedOutput)
         .hasMessageContaining("is unknown after a loss of data");
@@ -92,13 +119,19 @@ final class RolledBackMetadataTest {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void reshardsTableWhoseOnlyCommitIsLost() throws SQLException {
     assertThat(client.queryValue("SELECT count(*) FROM orders")).isEqualTo("50");
     TestCluster.runConvoy(
             "admin", "reshard", "--shards=2", "--hosts=127.0.0.1:" + cluster.getSqlPort(1))
         .getCheckedOutput();
     assertThat(client.queryValue("SELECT count(*) FROM orders")).isEqualTo("50");
+  }
+
+  private static String getRecoveredTable(String sourceName) throws SQLException {
+    return client.queryValue(
+        "SELECT table_name FROM convoy.data_loss WHERE kind = 'recovered' AND source_name = '%s'"
+            .formatted(sourceName));
   }
 
   private static void stopNode() {

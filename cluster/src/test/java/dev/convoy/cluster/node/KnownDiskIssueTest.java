@@ -28,6 +28,7 @@ final class KnownDiskIssueTest {
       cluster.start(1, 2);
       cluster.waitUntilUp();
       Map<Long, Long> rows = accounts.read(1);
+      assertThat(rows).hasSize(ROW_COUNT);
 
       KnownIssues.expectFailure("N1", () -> assertThat(rows).hasSize(2 * ROW_COUNT));
     }
