@@ -8,6 +8,7 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.PendingLoss;
 import dev.convoy.cluster.schema.TableDamage;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.LossFinding;
@@ -149,6 +150,11 @@ final class DamageDetector {
     return parts.stream().anyMatch(part -> part.finding() == LossFinding.CANCELLED_DROP)
         || unknownTables.stream()
             .map(UnknownTable::descriptor)
+            // A temporary table replaces no table of another schema.
+            .filter(
+                stored ->
+                    SchemaNames.isUserSchema(stored.schema())
+                        || stored.schema().equals(table.schema()))
             .anyMatch(
                 stored ->
                     stored.tableId() > tableId

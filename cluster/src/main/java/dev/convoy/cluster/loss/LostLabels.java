@@ -1,7 +1,9 @@
 package dev.convoy.cluster.loss;
 
 import com.google.common.primitives.Ints;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.EnumDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlType;
@@ -10,7 +12,9 @@ import dev.convoy.types.vector.BatchBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -46,6 +50,22 @@ record LostLabels(TableDescriptor table, Set<Integer> ordinals) {
           });
     }
     return new LostLabels(source.table(), ordinals);
+  }
+
+  /**
+   * Adds the columns whose enum {@code contents} lacks or defines differently. They have the type
+   * that a shard has stored, which no new table can use.
+   */
+  LostLabels includeChangedEnums(CatalogContents contents) {
+    Set<Integer> allOrdinals = new HashSet<>(ordinals);
+    for (int ordinal = 0; ordinal < table.columns().size(); ordinal++) {
+      EnumType type = table.columns().get(ordinal).type().getScalarType().enumType();
+      if (type != null
+          && !contents.findRelation(type.typeId()).equals(Optional.of(new EnumDescriptor(type)))) {
+        allOrdinals.add(ordinal);
+      }
+    }
+    return new LostLabels(table, allOrdinals);
   }
 
   private static boolean hasLostKey(EnumType type, @Nullable Object value) {

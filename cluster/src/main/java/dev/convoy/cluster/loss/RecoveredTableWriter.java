@@ -43,7 +43,8 @@ final class RecoveredTableWriter {
    * rowIds}.
    */
   void copyRows(RecoveredRows.Reason reason, Collection<Integer> shardIds, Roaring64Bitmap rowIds) {
-    LostLabels labels = LostLabels.findIn(source, shardIds);
+    LostLabels labels =
+        LostLabels.findIn(source, shardIds).includeChangedEnums(snapshot.getContents());
     shardIds.forEach(
         shardId -> source.readRows(shardId, rowIds, rows -> insertRows(shardId, rows, labels)));
     if (target != null) {

@@ -6,6 +6,7 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.PendingLoss;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundStatement;
@@ -242,7 +243,14 @@ public record ObjectWriter(StatementContext context) {
           case BoundStatement.Replace(RelationDescriptor object, String commandTag) -> {
             checkBody(object);
             if (object instanceof EnumDescriptor changed) {
-              rejectOutdatedIndexes(changed);
+              EnumDescriptor previous =
+                  (EnumDescriptor)
+                      context.getCatalog().findRelation(changed.relationId()).orElseThrow();
+              if (!previous.type().sortKeys().equals(changed.type().sortKeys())) {
+                PendingLoss.rejectNewLabel(
+                    context.transaction().readLatestSchema(), changed.type());
+              }
+              rejectOutdatedIndexes(previous, changed);
             }
             replaceObject(
                 object instanceof RelationDescriptor.Sequence sequence
@@ -273,9 +281,7 @@ public record ObjectWriter(StatementContext context) {
   }
 
   /** The lock on the enum keeps further such indexes from being created. */
-  private void rejectOutdatedIndexes(EnumDescriptor changed) {
-    EnumDescriptor previous =
-        (EnumDescriptor) context.getCatalog().findRelation(changed.relationId()).orElseThrow();
+  private void rejectOutdatedIndexes(EnumDescriptor previous, EnumDescriptor changed) {
     CatalogContents latest = context.transaction().readLatestSchema();
     for (IndexState state : latest.getMap(CatalogMap.INDEXES).values()) {
       IndexDescriptor index = state.descriptor();

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Killed nodes return to file backups, on a machine that keeps their sync records. */
-final class RestoredDisksTest {
+final class FileRestoreTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
@@ -49,8 +49,9 @@ final class RestoredDisksTest {
       scenario.execute(1, "INSERT INTO loads VALUES ('late')");
       scenario.killNodes(1, 2);
       cluster.restoreBackup(1);
-      scenario.startNodes(1);
+      scenario.startNodes(1, 2);
       scenario.assertRefuses(1, "XX001", "accept-data-loss");
+      scenario.killNodes(2);
       cluster.runAdminCommand(1, "accept-data-loss").getCheckedOutput();
 
       SQLException failure =
