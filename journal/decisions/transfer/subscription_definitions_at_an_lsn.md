@@ -9,6 +9,8 @@ The stream has no DDL, and the catalog does not tell at which LSN a change has c
 - **Equal reads prove a definition.** It has versions that a reverted change alters too, so it held all the time between two equal reads.
 - **After a difference, nothing commits** until the stream has passed the source's insert LSN at that read, and the next read is equal. The changes in between are applied in place only if every possible order gives the same rows. Otherwise the table is copied.
 - **A copy takes all definitions from its snapshot.** After 20 differences without a commit, the subscriber takes such a snapshot without copying a table, so continuous DDL cannot stop it.
+  That snapshot has a timeout, since the DDL may end first. It doubles until the position has advanced.
+- **The published tables come from the catalog's tables.** `pg_publication_tables` ignores the snapshot, and locks each table on PostgreSQL 18. The price is that Convoy repeats PostgreSQL's rules of membership, which a new major version may extend.
 - **The new versions are stored from cluster version 5 on.** Without them, each start of a subscriber counts as a difference. So an upgrade copies nothing.
 
 ## Alternatives
@@ -19,7 +21,7 @@ These were judged by reading, and not built.
 |---|---|
 | Copy after every difference | Adding a column would copy a large table. |
 | Commit only at the LSNs of catalog reads | It needs no versions, but every backlog would be one commit, which each failure restarts. |
-| Read the full definitions before each commit | On PostgreSQL 18, that waits for the lock of each published table. |
+| Read the full definitions before each commit | That takes 0.4 s with 3,650 partitions. |
 | An event trigger on the source | It needs a superuser there, and existing subscriptions lack it. |
 
 ## Limits

@@ -88,6 +88,8 @@ class SourceSettingsTest {
 
   @Test
   void leavesNoBackendWaitingForLock() throws Exception {
+    // A read of the catalog locks only the tables that have a row filter.
+    source.execute("ALTER PUBLICATION feed SET TABLE t, u WHERE (id > 0)");
     createSubscription();
     try (SqlClient lockHolder = new SqlClient(server.connect())) {
       lockHolder.execute("BEGIN; LOCK TABLE u");

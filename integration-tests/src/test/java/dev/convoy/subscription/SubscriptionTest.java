@@ -191,9 +191,15 @@ class SubscriptionTest {
         INSERT INTO t SELECT i, i FROM generate_series(1, 15) i\
         """);
     createSubscription("TABLE t");
-    source.execute("CREATE TABLE top PARTITION OF t FOR VALUES FROM (20) TO (30)");
+    String createSql = "CREATE TABLE top PARTITION OF t FOR VALUES FROM (20) TO (30);";
+    // Through the root, a partition that one transaction creates and writes requires a copy.
+    if (isViaRoot) {
+      source.execute(createSql);
+    }
     assertChangeArrives(
-        "UPDATE t SET id = id + 15 WHERE id IN (2, 12); INSERT INTO t VALUES (29)", "TABLE t");
+        (isViaRoot ? "" : createSql)
+            + "UPDATE t SET id = id + 15 WHERE id IN (2, 12); INSERT INTO t VALUES (29)",
+        "TABLE t");
     assertThat(convoy.queryValue("SELECT copied_row_count FROM convoy.subscriptions"))
         .as("no second copy")
         .isEqualTo("15");

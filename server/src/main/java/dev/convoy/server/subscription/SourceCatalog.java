@@ -16,32 +16,50 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   /**
    * Gives each published partition the topmost ancestor through which it is published. Like the
    * stream, effective omits a partition's publications if another sends its changes as an
-   * ancestor's.
+   * ancestor's. It avoids pg_publication_tables and pg_partition_ancestors, which read the latest
+   * catalog instead of the snapshot; on version 18, the former also locks each published table.
    */
   private static final String PUBLISHED =
       """
-      WITH RECURSIVE member AS (
-        SELECT p.oid AS pubid, p.xmin AS pubxmin, puballtables, c.oid AS relid, attnames, rowfilter
-        FROM pg_publication_tables t JOIN pg_publication p USING (pubname)
-        JOIN pg_namespace n ON nspname = schemaname
-        JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
-        WHERE pubname = ANY (?::text[])),
+      WITH RECURSIVE publication AS (
+        SELECT oid AS pubid, xmin AS pubxmin, puballtables, pubviaroot, to_jsonb(p) ->> 'pubgencols' AS gencols
+        FROM pg_publication p WHERE pubname = ANY (?::text[])),
+      covered (pubid, relid, path, is_root_logged) AS (
+        SELECT pubid, c.oid, ARRAY[c.oid], relpersistence = 'p' FROM publication, pg_class c
+        WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND c.oid >= 16384 AND (puballtables
+          OR (pubid, c.oid) IN (SELECT prpubid, prrelid FROM pg_publication_rel)
+          OR (pubid, relnamespace) IN (SELECT pnpubid, pnnspid FROM pg_publication_namespace))
+        UNION ALL SELECT pubid, child, path || child, is_root_logged FROM covered, unnest(ARRAY(
+          SELECT inhrelid FROM pg_inherits WHERE inhparent = relid AND NOT inhdetachpending
+            AND (SELECT relkind = 'p' FROM pg_class c WHERE c.oid = relid))) child),
+      topmost AS (
+        SELECT DISTINCT ON (pubid, relid) pubid, relid, path,
+          max(cardinality(path)) FILTER (WHERE is_root_logged) OVER (PARTITION BY pubid, relid) AS depth
+        FROM covered ORDER BY pubid, relid, cardinality(path) DESC),
+      member AS (
+        SELECT p.*, relid, path, path[1] AS root, relkind = 'p' AND pubviaroot AS is_via_root, (
+          SELECT r.oid FROM pg_publication_rel r WHERE prpubid = pubid AND prrelid = relid AND NOT EXISTS (
+            SELECT FROM pg_publication_namespace WHERE pnpubid = pubid AND pnnspid = relnamespace)) AS entry
+        FROM topmost JOIN publication p USING (pubid) JOIN pg_class c ON c.oid = relid
+        WHERE CASE WHEN pubviaroot THEN depth = 1 ELSE depth > 0 AND (relkind <> 'p'
+            OR NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = relid AND NOT inhdetachpending)) END
+          AND NOT (puballtables AND (relpersistence <> 'p' OR pubviaroot AND relispartition
+            OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = pubid AND prrelid = path[1])))),
       published AS (
-        SELECT DISTINCT ON (pubid, m.relid) m.relid, c.oid AS root, attnames, rowfilter,
+        SELECT relid, root, path, is_via_root,
+          ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped
+            AND coalesce(attnum = ANY (e.prattrs::int2[]), attgenerated = '' OR attgenerated = 's' AND gencols = 's')) AS attnames,
+          pg_get_expr(e.prqual, relid) AS rowfilter,
           concat_ws(':', pubid, pubxmin, r.oid, s.oid, (
             SELECT d.xmin FROM pg_depend d
             WHERE classid = 'pg_class'::regclass AND objid = c.oid AND objsubid = 0 AND r.oid IS NULL
               AND refclassid = 'pg_namespace'::regclass AND refobjid = pnnspid LIMIT 1)) AS membership
-        FROM member m LEFT JOIN LATERAL pg_partition_ancestors(m.relid) WITH ORDINALITY a (relid, height) ON true
-        JOIN pg_class c ON c.oid = coalesce(a.relid, m.relid)
-        LEFT JOIN pg_publication_rel r ON prpubid = pubid AND prrelid = c.oid
-        LEFT JOIN pg_publication_namespace s ON pnpubid = pubid AND pnnspid = relnamespace
-        WHERE puballtables OR r.oid IS NOT NULL OR s.oid IS NOT NULL
-        ORDER BY pubid, m.relid, height DESC),
+        FROM member JOIN pg_class c ON c.oid = root LEFT JOIN pg_publication_rel e ON e.oid = entry
+        LEFT JOIN pg_publication_rel r ON r.prpubid = pubid AND r.prrelid = root
+        LEFT JOIN pg_publication_namespace s ON pnpubid = pubid AND pnnspid = relnamespace),
       effective AS (
-        SELECT * FROM published p WHERE NOT EXISTS (
-          SELECT FROM pg_partition_ancestors(p.relid) a JOIN published q ON q.relid = a.relid
-          WHERE q.root = p.root AND q.relid <> p.relid)),
+        SELECT relid, root, attnames, rowfilter FROM published
+        WHERE NOT trim_array(path, 1) && ARRAY(SELECT relid FROM published WHERE is_via_root)),
       descendant (root, oid, path, attachment) AS (
         SELECT DISTINCT root, root, ARRAY[root], '' FROM published UNION ALL
         SELECT root, inhrelid, path || inhrelid, concat(attachment, ':', i.xmin)
@@ -92,7 +110,6 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
       """
           .formatted(NAMES_PREFIX);
 
-  /** A column list can name a generated column from version 18 on. */
   private static final String ATTRIBUTES =
       """
       SELECT root, attnum, attname, atttypid, atttypmod, base.name, collname,
@@ -113,7 +130,6 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
         FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid JOIN pg_namespace n ON n.oid = typnamespace
         WHERE enumtypid = (SELECT coalesce(nullif(typelem, 0), oid) FROM pg_type WHERE oid = base.oid)
         GROUP BY 1, 2) labels ON true
-      WHERE attgenerated = '' OR current_setting('server_version_num')::int >= 180000
       ORDER BY attnum
       """
           .formatted(NESTED_TYPES, TYPE_VERSIONS);
@@ -152,10 +168,10 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
       SELECT root, nspname, relname, membership, coalesce((
           SELECT numbers FROM identity k WHERE indrelid = p.root AND NOT EXISTS (
             SELECT FROM identity i JOIN pg_class l ON l.oid = i.indrelid
-            WHERE (l.oid = p.root OR l.oid IN (SELECT h.oid FROM heap h WHERE h.root = p.root))
+            WHERE (l.oid = p.root OR l.relkind <> 'p' AND l.oid IN (SELECT d.oid FROM descendant d WHERE d.root = p.root))
               AND (i.indisreplident OR l.relreplident = 'd') AND NOT i.names @> k.names)
           ORDER BY indisprimary DESC LIMIT 1), '{}'),
-        relkind = 'p' AND root IN (SELECT relid FROM published), relnatts,
+        root IN (SELECT relid FROM published WHERE is_via_root), relnatts,
         concat(
           ARRAY(SELECT coalesce(k.oid, indexrelid) FROM pg_index
             LEFT JOIN pg_constraint k ON conindid = indexrelid AND conrelid = indrelid AND contype IN ('p', 'u')
@@ -223,15 +239,6 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
                     row.getLong(7),
                     row.getBoolean(8)));
     if (heaps.values().stream().map(PublishedTable.Heap::oid).distinct().count() < heaps.size()) {
-      // The functions that list partitions read the latest catalog, not the snapshot.
-      if (!connection
-          .queryTexts(
-              "SELECT 1 FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE relispartition AND NOT inhdetachpending AND inhparent NOT IN (SELECT relid FROM pg_partition_ancestors(inhrelid)) AND relkind IN ('r', 'p')")
-          .isEmpty()) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "the source has detached a partition while its catalog was read");
-      }
       throw SqlException.createUnsupported(
           "subscribing to a partition and to its parent through different publications");
     }

@@ -212,11 +212,12 @@ final class SourceConnection implements AutoCloseable {
   }
 
   /**
-   * Waits for the source's running transactions. The snapshot is valid until the next command of
-   * this replication connection.
+   * Waits for the source's running transactions, and raises 55P03 if one outlasts a nonzero {@code
+   * lockTimeout}. The snapshot is valid until the next command of this replication connection.
    */
-  SlotSnapshot exportSnapshot() {
+  SlotSnapshot exportSnapshot(Duration lockTimeout) {
     removeNetworkTimeout();
+    executeSql("SET lock_timeout = " + lockTimeout.toMillis());
     return queryRows(
             "CREATE_REPLICATION_SLOT convoy_copy_%s TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"
                 .formatted(queryTexts("SELECT pg_backend_pid()").getFirst()),

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies the tables that need it, and then streams until a failure. */
 record SubscriberAttempt(
@@ -30,6 +32,7 @@ record SubscriberAttempt(
     SourceConnection connection,
     PositionWriter positions,
     SubscriptionProgress progress) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SubscriberAttempt.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
   /**
@@ -43,25 +46,37 @@ record SubscriberAttempt(
   private static final Duration MAX_BATCH_DURATION = Duration.ofMillis(300);
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
 
+  /**
+   * The DDL that requires a snapshot may end before the transactions that the snapshot waits for.
+   * The timeout doubles until either the stream or a snapshot has advanced the position.
+   */
+  private static final Duration MIN_SNAPSHOT_TIMEOUT = Duration.ofSeconds(1);
+
   void run() throws InterruptedException {
     CommitVisibility visibility = new CommitVisibility(connection);
     ChangeApplier applier;
     try (var _ = new CommitAcknowledger(subscription.source())) {
       checkSourceHistory();
       if (subscription.needsCopy(session.readCatalog())) {
-        copyTables();
+        copyTables(Duration.ZERO);
       }
       applier = createApplier(visibility);
     }
+    Duration snapshotTimeout = MIN_SNAPSHOT_TIMEOUT;
     while (true) {
+      long startLsn = positions.getPosition().lsn();
       try {
         streamChanges(applier);
       } catch (SchemaTracker.SnapshotRequiredException
           | CommitVisibility.PendingCommitException cause) {
         session.rollBack();
+        if (positions.getPosition().lsn() > startLsn) {
+          snapshotTimeout = MIN_SNAPSHOT_TIMEOUT;
+        }
         try (var _ = new CommitAcknowledger(subscription.source())) {
-          if (cause instanceof SchemaTracker.SnapshotRequiredException) {
-            copyTables();
+          if (cause instanceof SchemaTracker.SnapshotRequiredException
+              && !tryAdvanceToSnapshot(snapshotTimeout)) {
+            snapshotTimeout = snapshotTimeout.multipliedBy(2);
           }
           while (visibility.hasInvisibleDefinitions()) {
             progress.recordSourceLsn(connection.readFlushedLsn());
@@ -70,6 +85,24 @@ record SubscriberAttempt(
           applier = createApplier(visibility);
         }
       }
+    }
+  }
+
+  /** Returns false if a transaction of the source outlasts {@code timeout}. */
+  private boolean tryAdvanceToSnapshot(Duration timeout) throws InterruptedException {
+    try {
+      copyTables(timeout);
+      return true;
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.LOCK_NOT_AVAILABLE) {
+        throw failure;
+      }
+      session.rollBack();
+      LOGGER.info(
+          "Subscription {} returns to its stream, since its snapshot waits for a transaction: {}",
+          subscription.name(),
+          failure.getMessage());
+      return false;
     }
   }
 
@@ -137,14 +170,14 @@ record SubscriberAttempt(
 
   /**
    * One transaction brings the copied tables to the LSN of a new snapshot, and replaces the rows of
-   * the others by those of the snapshot.
+   * the others by those of the snapshot. A {@code snapshotTimeout} of zero means no limit.
    */
-  private void copyTables() throws InterruptedException {
+  private void copyTables(Duration snapshotTimeout) throws InterruptedException {
     getSlot().requireChangesFrom(positions.getPosition().lsn());
     try (SourceConnection reader = SourceConnection.open(subscription.source(), false)) {
       SourceConnection.SlotSnapshot snapshot;
       try (SourceConnection exporter = SourceConnection.open(subscription.source(), true)) {
-        snapshot = exporter.exportSnapshot();
+        snapshot = exporter.exportSnapshot(snapshotTimeout);
         reader.importSnapshot(snapshot);
       }
       long snapshotTimeMillis = System.currentTimeMillis();

@@ -26,16 +26,22 @@ record TableChanges(PublishedTable previous, PublishedTable current) {
 
   /**
    * Returns whether COPY has printed the rows of a snapshot with the definition {@code previous}.
-   * The source takes the columns, labels and row filters from its latest catalog.
+   * The source takes the columns, labels and row filters from its latest catalog. {@link
+   * TableCopier} has checked the columns of each COPY, but not the names in its row filter.
    */
   boolean hasSameOutput() {
+    boolean hasRowFilter =
+        previous.heaps().stream().anyMatch(heap -> !heap.rowFilter().equals("true"));
     return hasSameMembership()
         && previous.attributes().stream()
             .allMatch(
                 old ->
                     current
                         .findAttribute(old.number())
-                        .filter(attribute -> attribute.xmin() == old.xmin())
+                        .filter(
+                            attribute ->
+                                attribute.typeOid() == old.typeOid()
+                                    && (!hasRowFilter || attribute.xmin() == old.xmin()))
                         .map(TableChanges::listStructureVersions)
                         .filter(
                             versions ->

@@ -32,7 +32,12 @@ record TableCopier(
     long loadRows(InputStream input) throws IOException;
   }
 
-  private record Range(PublishedTable.Heap heap, String heapName, String sql, RowLoader loader) {}
+  private record Range(
+      PublishedTable table,
+      PublishedTable.Heap heap,
+      String heapName,
+      String sql,
+      RowLoader loader) {}
 
   /** {@code connection} has imported the snapshot. No thread outlives the call. */
   void copyTables(SourceConnection connection, Map<PublishedTable, RowLoader> loaders)
@@ -79,6 +84,7 @@ record TableCopier(
         """,
         row ->
             new Range(
+                table,
                 heap,
                 row.getString(1),
                 "COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)' AND (%s)) TO STDOUT"
@@ -98,6 +104,7 @@ record TableCopier(
       connection.importSnapshot(snapshot);
       for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
         lockHeap(connection, range);
+        requireSameColumns(connection, range);
         progress.finishRange(
             range
                 .loader()
@@ -120,6 +127,36 @@ record TableCopier(
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "source table " + range.heapName() + " was truncated or rewritten during the copy");
+    }
+  }
+
+  /**
+   * COPY resolves its columns in the latest catalog, as pg_typeof and pg_identify_object_as_address
+   * do, whereas pg_attribute shows the snapshot. The heap's lock prevents any later change.
+   */
+  private static void requireSameColumns(SourceConnection connection, Range range) {
+    String types =
+        range.table().listColumnNames().stream()
+            .map(name -> "pg_typeof(heap." + SourceConnection.quoteName(name) + ")")
+            .collect(Collectors.joining(", "));
+    if (!connection
+        .queryTexts(
+            """
+            SELECT ARRAY[%s]::oid[] = ?::int8[]::oid[] AND NOT EXISTS (
+              SELECT FROM pg_attribute a WHERE a.attrelid = ? AND a.attname = ANY (?::name[]) AND a.attname::text
+                IS DISTINCT FROM (pg_identify_object_as_address('pg_class'::regclass, a.attrelid, a.attnum)).object_names[3])
+            FROM (SELECT) single_row LEFT JOIN ONLY %s heap ON false
+            """
+                .formatted(types, range.heapName()),
+            range.table().attributes().stream()
+                .mapToLong(PublishedTable.Attribute::typeOid)
+                .toArray(),
+            range.heap().oid(),
+            range.table().listColumnNames().toArray(String[]::new))
+        .contains("t")) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a column of source table " + range.heapName() + " has changed during the copy");
     }
   }
 }

@@ -1,0 +1,186 @@
+package dev.convoy.subscription;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import dev.convoy.testing.ReferenceServer;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Open transactions on a source of version 18, whose pg_publication_tables locks each table. */
+class SourceTransactionTest {
+  private static TestCluster cluster;
+
+  private ReferenceServer server;
+  private SqlClient source;
+  private SqlClient convoy;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new TestCluster(1, 2, "--replicas", "1");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void startSource() throws IOException, SQLException {
+    server = SourceServer.start(18);
+    source = new SqlClient(server.connect());
+    convoy = new SqlClient(cluster.connect(1));
+    source.execute("CREATE TABLE unpublished (id int)");
+  }
+
+  @AfterEach
+  void stopSource() throws SQLException {
+    if (server != null) {
+      convoy.execute("DROP SUBSCRIPTION IF EXISTS feed");
+      convoy.close();
+      source.close();
+      server.close();
+    }
+  }
+
+  @Test
+  void repeatsCopyIfColumnIsDroppedAfterSnapshot() throws Exception {
+    source.execute(
+        "CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices VALUES (1, 500)");
+    createSubscription("TABLE prices");
+    try (SqlClient first = beginWrite()) {
+      convoy.execute("ALTER SUBSCRIPTION feed REFRESH PUBLICATION WITH (copy_all = true)");
+      waitUntilBlocking(first);
+      // A snapshot waits for two generations of running transactions, but not for the third.
+      try (SqlClient second = beginWrite()) {
+        first.execute("COMMIT");
+        waitUntilBlocking(second);
+        try (SqlClient migration = beginWrite();
+            SqlClient last = beginWrite()) {
+          migration.execute(
+              "ALTER TABLE prices ADD dollars int; UPDATE prices SET dollars = cents / 100; ALTER TABLE prices DROP cents");
+          second.execute("COMMIT");
+          waitUntilBlocking(migration);
+          migration.execute("COMMIT");
+          waitUntilBlocking(last);
+          assertThat(convoy.queryValue("SELECT cents FROM prices")).isEqualTo("500");
+        }
+      }
+    }
+    SourceServer.assertSameRows(source, convoy, "feed", "TABLE prices");
+  }
+
+  @Test
+  void advancesWhileIgnoredTableIsLocked() throws SQLException {
+    source.execute("CREATE TABLE events (id int)");
+    createSubscription("ALL TABLES");
+    source.execute("CREATE TABLE staging (id int)");
+    try (SqlClient loader = beginWrite()) {
+      loader.execute("TRUNCATE staging");
+      source.execute("CREATE TABLE unrelated (id int); INSERT INTO events VALUES (1)");
+      SourceServer.assertSameRows(source, convoy, "feed", "TABLE events");
+    }
+  }
+
+  @Test
+  void returnsToStreamWhenSchemaChangesEnd() throws Exception {
+    source.execute("CREATE TABLE readings (id int)");
+    createSubscription("TABLE readings");
+    try (SqlClient _ = beginWrite()) {
+      // The DDL continues until the subscriber requests a snapshot.
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      while (source
+          .queryRows("SELECT 1 FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'")
+          .isEmpty()) {
+        assertThat(stopwatch.elapsed()).isLessThan(Duration.ofMinutes(1));
+        source.execute(
+            "ALTER TABLE readings ALTER id SET STATISTICS 10; INSERT INTO readings VALUES (1)");
+        Thread.sleep(Duration.ofMillis(20));
+      }
+      SourceServer.assertSameRows(source, convoy, "feed", "SELECT count(*) FROM readings");
+    }
+  }
+
+  @Test
+  void continuesCopyAfterChangedDefault() throws Exception {
+    source.execute("CREATE TABLE notes AS SELECT 1 AS id");
+    createSubscription("TABLE notes");
+    try (SqlClient local = new SqlClient(cluster.connect(1))) {
+      pauseCopy(local, "notes");
+      source.execute("ALTER TABLE notes ALTER id SET DEFAULT 2");
+      // A further copy would wait for this transaction.
+      try (SqlClient _ = beginWrite()) {
+        local.execute("COMMIT");
+        SourceServer.assertSameRows(source, convoy, "feed", "TABLE notes");
+      }
+    }
+  }
+
+  @Test
+  void repeatsCopyIfColumnsExchangeNames() throws Exception {
+    source.execute("CREATE TABLE pairs AS SELECT 1 AS a, 2 AS b");
+    createSubscription("TABLE pairs");
+    try (SqlClient local = new SqlClient(cluster.connect(1))) {
+      pauseCopy(local, "pairs");
+      source.execute(
+          "ALTER TABLE pairs RENAME a TO c; ALTER TABLE pairs RENAME b TO a; ALTER TABLE pairs RENAME c TO b");
+      try (SqlClient writer = beginWrite()) {
+        local.execute("COMMIT");
+        waitUntilBlocking(writer);
+        assertThat(convoy.queryValue("SELECT a FROM pairs")).isEqualTo("1");
+      }
+    }
+    SourceServer.assertSameRows(source, convoy, "feed", "SELECT a, b FROM pairs");
+  }
+
+  @Test
+  void followsTableWithoutPartitions() throws SQLException {
+    source.execute(
+        """
+        CREATE TABLE parts (id int) PARTITION BY LIST (id);
+        CREATE TABLE old_part PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (1)
+        """);
+    createSubscription("TABLE parts");
+    source.execute("DROP TABLE old_part");
+    SourceServer.assertSameRows(source, convoy, "feed", "TABLE parts");
+    source.execute(
+        "CREATE TABLE new_part PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (2)");
+    SourceServer.assertSameRows(source, convoy, "feed", "TABLE parts");
+  }
+
+  /** Starts a copy, which has its snapshot and then waits until {@code local} commits. */
+  private void pauseCopy(SqlClient local, String table) throws SQLException {
+    try (SqlClient writer = beginWrite()) {
+      convoy.execute("ALTER SUBSCRIPTION feed REFRESH PUBLICATION WITH (copy_all = true)");
+      waitUntilBlocking(writer);
+      local.execute("BEGIN; LOCK TABLE " + table);
+    }
+    SourceServer.waitForLockRequest(convoy);
+  }
+
+  private void createSubscription(String tables) throws SQLException {
+    source.execute("CREATE PUBLICATION feed FOR " + tables);
+    convoy.execute(SourceServer.formatCreate("feed", server));
+    SourceServer.assertSameRows(source, convoy, "feed");
+  }
+
+  private SqlClient beginWrite() throws SQLException {
+    SqlClient client = new SqlClient(server.connect());
+    client.execute("BEGIN; INSERT INTO unpublished VALUES (1)");
+    return client;
+  }
+
+  private static void waitUntilBlocking(SqlClient client) throws SQLException {
+    SourceServer.waitForRow(
+        client,
+        "SELECT 1 FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))");
+  }
+}
