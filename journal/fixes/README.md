@@ -600,6 +600,7 @@
 - [leads-3: a large dump lost the rows with a known foreign key value](transfer/staged_import_and_foreign_keys_leads-3.md)
 - [nonces-1, nonces-4: a staged import differed from a direct one](transfer/staged_import_nonces-1.md)
 - [assumptions-15: a stalled upload over HTTPS never ended](transfer/stalled_tls_upload_assumptions-15.md)
+- [A starting subscriber terminated `DROP SUBSCRIPTION`](transfer/subscriber_terminated_drop.md)
 - [access-1: a subscription called another role's function as the superuser](transfer/subscription_calls_overload_access-1.md)
 - [wire-13: a subscription missed two renames](transfer/subscription_misses_renames_wire-13.md)
 - [A message that failed had dropped a subscription](transfer/subscription_statement_in_failed_message.md)

@@ -8,6 +8,6 @@ Found by independent test, backups-1.
 
 **Fix.** Every restore ends the epochs whose numbers the backup may contain. The log entry and its rule are unchanged.
 
-**Test.** `RestoredMeaningTest.keepsNewRowsApartFromRestoredOnesInACopiedDirectory`.
+**Test.** `RestoredMeaningTest.keepsNewRowsApartFromRestoredOnesInACopiedDirectory`. The tester's script passed with this fix. Since the fix of N1 it stops in its set-up, because the restored directory waits for `accept-data-loss`. The test has the same steps, and removes the sync record as a reboot does.
 
 **Cost.** A restore into the cluster of the backup can now also abort open transactions with 40001, once for each gateway.

@@ -115,11 +115,12 @@ record ReplicationSlot(SourceConnection connection, Subscription.Source source) 
 
   /**
    * The connection of a paused or unreachable subscriber would hold the slot until it times out.
+   * Only a replication connection ends: DROP SUBSCRIPTION also holds the slot while it drops it.
    */
   void terminateReader() {
     var _ =
         connection.queryTexts(
-            "SELECT pg_terminate_backend(active_pid, ?) FROM pg_replication_slots WHERE slot_name = ? AND active AND database = current_database()",
+            "SELECT pg_terminate_backend(active_pid, ?) FROM pg_replication_slots WHERE slot_name = ? AND active_pid IN (SELECT pid FROM pg_stat_replication) AND database = current_database()",
             TERMINATION_TIMEOUT_MILLIS,
             source.slotName());
   }
