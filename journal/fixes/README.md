@@ -3,6 +3,7 @@
 ## Optimizer
 
 - [K41: some correlations compare all pairs of a key](optimizer/all_pairs_of_a_key_K41.md)
+- [policy-1: an `UPDATE` under a policy with `pg_has_role` never ended](optimizer/barrier_check_visited_all_paths_policy-1.md)
 - [A `CASE` with a subquery in `WHERE` did not guard a returned item](optimizer/case_filter_with_subquery_spools-3.md)
 - [columns-4: a cast failed for a row that a join excludes](optimizer/cast_before_join_columns-4.md)
 - [suites-9: planning of chained expressions was exponential](optimizer/chained_expressions_suites-9.md)
@@ -172,6 +173,7 @@
 - [history-7: a pause of 5 s collected a node's snapshots](transactions/short_pause_history-7.md)
 - [commit-1: `DO NOTHING` reached `lock_timeout` beside short updates](transactions/skipping_insert_timed_out_commit-1.md)
 - [cluster-3: a slow autocommit write failed with 40001 at the switch of a resharding](transactions/slow_write_fails_at_switch_cluster-3.md)
+- [commit-5: batches that update rows in ascending key order still deadlock](transactions/stale_probe_fails_batch_commit-5.md)
 - [A swap with a table from LIKE undoes an added column](transactions/swap_after_like_columns-leads.md)
 - [A table swap undid a concurrent ADD COLUMN or DROP COLUMN](transactions/swap_beside_column_change_audit-8.md)
 - [K8: inserts during a table replacement stayed in the old table](transactions/table_replacement_K8.md)
@@ -522,6 +524,7 @@
 - [backups-14: a repository restore gave a materialized view's rows other enum labels](transfer/enum_keys_of_a_view_backups-14.md)
 - [operator-9: `import` committed, and then exited with 1](transfer/failure_after_commit_operator-9.md)
 - [backups-17: a restore continued one whose table was gone, and restored nothing](transfer/finished_restore_state_backups-17.md)
+- [archive-4: `import` dropped a foreign key to a table with the name of an omitted function](transfer/foreign_key_taken_for_a_call_archive-4.md)
 - [assumptions-2: a key with a generated column matched another row](transfer/generated_key_changes_wrong_row_assumptions-2.md)
 - [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)
 - [backups-4: an identity whose sequence had another type failed each restore](transfer/identity_sequence_type_backups-4.md)
@@ -577,6 +580,7 @@
 - [subscriptions-2: a replaced and renamed column was NULL for good](transfer/replaced_column_is_null_subscriptions-2.md)
 - [subscriptions-15: a replaced enum kept its removed labels](transfer/replaced_enum_keeps_labels_subscriptions-15.md)
 - [operator-10: a restore gave the administrator's objects to the restoring superuser](transfer/restore_changes_owner_operator-10.md)
+- [archive-7: a restore by a user with a default role changed a table's owner](transfer/restore_ignores_default_role_archive-7.md)
 - [K59, K61: what `restore` still refuses](transfer/restore_limits_K59.md)
 - [operator-4, operator-18: default settings stopped `restore` and `backup`](transfer/restore_obeys_settings_operator-4.md)
 - [wire-9: a restore of the source that undid only DDL went unnoticed](transfer/restore_undoes_column_wire-9.md)
@@ -589,6 +593,7 @@
 - [operator-2, operator-17, K25: types that did not hold the values](transfer/rounded_later_files_operator-2.md)
 - [operator-11: a logical `restore --table` rounded the rows of a materialized view](transfer/rounded_view_rows_operator-11.md)
 - [backups-1: restored rows had the ids of new ones](transfer/row_ids_after_file_restore_backups-1.md)
+- [archive-8: `--every off` with an endpoint left the schedule of a node of release 0.3.0 running](transfer/schedule_on_an_earlier_node_archive-8.md)
 - [assumptions-11: a schedule replaced that of the same bucket on another server](transfer/schedules_of_two_servers_assumptions-11.md)
 - [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
@@ -607,6 +612,7 @@
 - [operator-3: day and month were swapped](transfer/swapped_day_and_month_operator-3.md)
 - [backups-10: `restore --table` added a check to the cluster's domain](transfer/table_restore_changes_domain_backups-10.md)
 - [backups-11: `restore --table` omitted what a function needs](transfer/table_restore_omits_sequence_backups-11.md)
+- [archive-3: `restore --table` was refused for a type that the table does not use](transfer/table_restore_selects_unused_type_archive-3.md)
 - [backups-16: `restore --table` failed for an owned sequence that no default uses](transfer/table_restore_unused_sequence_backups-16.md)
 - [assumptions-8: transaction_timeout repeated a copy without end](transfer/transaction_timeout_repeats_copy_assumptions-8.md)
 - [subscriptions-1: the subscriber truncated another local table after a client's rename](transfer/truncate_of_other_local_table_subscriptions-1.md)
@@ -614,10 +620,12 @@
 - [operator-7: unannotated Parquet strings were stored as hexadecimal text](transfer/unannotated_parquet_strings_operator-7.md)
 - [answers-2, answers-4, answers-7: three kinds of value were still rounded](transfer/unchecked_values_answers-2.md)
 - [leads-5: a schema change that the source had not flushed was adopted](transfer/unflushed_column_adopted_leads-5.md)
+- [archive-1: a dump with the default collation `C.utf8` gave wrong answers](transfer/unicode_default_of_a_dump_archive-1.md)
 - [subscriptions-18: CREATE UNIQUE INDEX on a subscribed table raised 55000](transfer/unique_index_refused_subscriptions-18.md)
 - [leads-16: a backup succeeded, but was not listed](transfer/unlisted_backup_leads-16.md)
 - [operator-6 (a, c): definitions that `restore` could not parse](transfer/unparsable_definitions_operator-6.md)
 - [operator-14 (a, b), K61: values that a backup could not restore](transfer/unrestorable_values_operator-14.md)
+- [archive-2: an omitted overload of a built-in function cost SQL functions and their checks](transfer/unused_omitted_overload_archive-2.md)
 - [backups-13: a repository restore left out the definitions that an upgrade had kept](transfer/upgraded_definitions_in_a_repository_backups-13.md)
 - [leads-9: `--upsert` kept the older value](transfer/upsert_order_leads-9.md)
 - [answers-1: `--upsert` refused a file without a `NOT NULL` column](transfer/upsert_required_column_answers-1.md)

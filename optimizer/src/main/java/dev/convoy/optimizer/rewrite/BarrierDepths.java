@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.rewrite;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
@@ -20,6 +22,9 @@ import java.util.Map;
 final class BarrierDepths {
   private final Map<Expression, Integer> depthsByExpression = new HashMap<>();
   private final Map<List<Object>, Column> columnsByNameAndType;
+
+  /** A rewritten plan shares its nodes, and has exponentially many paths. */
+  private final Map<Integer, Set<PlanNode>> visitedByDepth = new HashMap<>();
 
   private BarrierDepths(PlanNode plan, Map<List<Object>, Column> columnsByNameAndType) {
     this.columnsByNameAndType = columnsByNameAndType;
@@ -49,6 +54,9 @@ final class BarrierDepths {
   }
 
   private void addNode(PlanNode node, int depth) {
+    if (!visitedByDepth.computeIfAbsent(depth, _ -> Sets.newIdentityHashSet()).add(node)) {
+      return;
+    }
     for (Expression expression : NodeExpressions.getExpressions(node)) {
       addExpression(Expressions.rewrite(expression, this::normalizeColumn), depth);
     }

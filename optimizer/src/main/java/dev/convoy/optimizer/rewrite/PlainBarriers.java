@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import com.google.common.collect.Sets;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -52,7 +53,7 @@ public final class PlainBarriers {
     while (!tableIds.isEmpty()) {
       PlanNode plan = rewriter.apply(removeBarriers(boundPlan, tableIds::contains));
       Set<Long> exposedIds = new HashSet<>();
-      barriers.collectExposedTables(plan, Constant.TRUE, exposedIds);
+      barriers.collectExposedTables(plan, Constant.TRUE, exposedIds, Sets.newIdentityHashSet());
       if (!tableIds.removeAll(exposedIds)) {
         return plan;
       }
@@ -95,12 +96,15 @@ public final class PlainBarriers {
   }
 
   /** {@code predicate} is that of the parent of {@code node}, or TRUE if that is no filter. */
-  private void collectExposedTables(PlanNode node, Expression predicate, Set<Long> tableIds) {
+  private void collectExposedTables(PlanNode node, Expression predicate, Set<Long> tableIds, Set<PlanNode> visited) {
     if (node instanceof Scan scan && !isProtected(scan, Expressions.getConjuncts(predicate))) {
       tableIds.add(scan.table().tableId());
     }
+    if (!visited.add(node)) {
+      return;
+    }
     Expression own = node instanceof Filter filter ? filter.predicate() : Constant.TRUE;
-    node.getInputs().forEach(input -> collectExposedTables(input, own, tableIds));
+    node.getInputs().forEach(input -> collectExposedTables(input, own, tableIds, visited));
   }
 
   private boolean isProtected(Scan scan, List<Expression> conjuncts) {
