@@ -26,9 +26,11 @@
 - [apps-3: a conjunct of an outer join did not protect a view's division](optimizer/guard_in_outer_join_apps-3.md)
 - [bounds-1: `CASE` and `FILTER` did not guard a view's failing item](optimizer/guarded_view_items_bounds-1.md)
 - [A view's filter with arithmetic did not protect its division in a subquery](optimizer/inner_filter_with_arithmetic_spools-4.md)
+- [policy-2: a join by key reads all rows of a tenant](optimizer/join_keys_below_policy_policy-2.md)
 - [reports-15: a JSON aggregate failed for a group that no outer row selects](optimizer/json_aggregate_of_unread_group_reports-15.md)
 - [N9: rewrites relied on a primary key that a REPEATABLE READ snapshot had twice](optimizer/key_visible_twice_N9.md)
 - [K35, K38, K39: late timeouts of long unions, and two missing tests](optimizer/late_timeouts_of_long_unions_K35.md)
+- [rollout-3: a lateral set-returning function fails for a row without a match](optimizer/lateral_set_of_unmatched_row_rollout-3.md)
 - [rollout-2: a lateral set-returning function ran again for equal arguments](optimizer/lateral_set_repeated_equal_arguments_rollout-2.md)
 - [optimizer-4: ORDER BY ... DESC LIMIT 1 compared all pairs for a nullable column](optimizer/limit_with_nulls_first_optimizer-4.md)
 - [stress-10: a filter of 60,000 conjuncts ignored its timeout](optimizer/long_expressions_stress-10.md)
@@ -222,12 +224,15 @@
 - [K32: a replaced node's first snapshot copy failed](recovery/failed_snapshot_copy_K32.md)
 - [recover-4: a briefly full disk stopped the cluster while another node was down](recovery/failed_write_beside_down_node_recover-4.md)
 - [disks-3: write errors in one log stopped all shards of a node](recovery/failing_log_stops_all_shards_disks-3.md)
+- [volume-2: the procedure for a file backup omitted sequences and subscriptions](recovery/file_restore_stops_sequences_volume-2.md)
 - [ledger-6: a shard without commits forgot prepares, and their transaction committed](recovery/first_write_without_fence_ledger-6.md)
+- [volume-4: a label that was added during a recovery replaced a lost one](recovery/label_added_during_recovery_volume-4.md)
 - [leads-3: a commit record that no peer could fetch](recovery/large_commit_record_leads-3.md)
 - [Two requests that outlived an accepted loss](recovery/late_messages_after_loss.md)
 - [survivors-2: after an upgrade, accept-data-loss discarded a surviving commit](recovery/loss_across_upgrade_survivors-2.md)
 - [survivors-1: after a fence, a shard's leader needed the metadata group for writes](recovery/loss_check_after_fence_survivors-1.md)
 - [ledger-1, ledger-5: a lost DROP deleted rows that were written after the recovery](recovery/lost_drop_ledger-1.md)
+- [volume-1: a lost column of a lost or changed enum kept a recovery pending](recovery/lost_enum_blocks_recovery_volume-1.md)
 - [operator-15: rows with a lost enum label took the next added one](recovery/lost_enum_label_operator-15.md)
 - [survivors-5: accept-data-loss emptied a rewritten table (partly open)](recovery/lost_rewrite_survivors-5.md)
 - [ledger-4: a deleted segment of a running replica stopped the truncation of its log](recovery/missing_mapped_segment_ledger-4.md)
@@ -256,6 +261,7 @@
 - [audit-7: a node with a stalled disk became the witness of a clean shutdown](recovery/stalled_witness_audit-7.md)
 - [leads-19: accept-data-loss discarded a commit whose rows had survived](recovery/surviving_prepare_leads-19.md)
 - [What a sync record proves](recovery/sync_record_proofs.md)
+- [volume-3: a temporary table made an empty table count as damaged](recovery/temporary_table_damages_empty_table_volume-3.md)
 - [K52, K53: writes did not resume within 3 s](recovery/time_until_writes_resume_K52.md)
 - [N24: a read error in a small file kept a replica from starting](recovery/unreadable_marker_N24.md)
 - [A short disk outage that also failed reads stopped the cluster beside a down node](recovery/unreadable_metadata_disk_blocks-5.md)
@@ -313,6 +319,7 @@
 - [clients-5: a default setting blocked every login](catalog/default_setting_blocks_logins_clients-5.md)
 - [design-20: ADD COLUMN ... DEFAULT did not find a user's function](catalog/default_with_user_function_design-20.md)
 - [dialect-4: pg_depend was empty, and pg_settings had no units](catalog/dependencies_and_settings_dialect-4.md)
+- [policy-3: `DISCARD TEMP` always gives 40001 after `LIKE`](catalog/discard_after_like_policy-3.md)
 - [audit-2: a discarded commit revived the old superuser password](catalog/discarded_version_outranks_password_audit-2.md)
 - [leads-7: ALTER DOMAIN ... ADD CHECK ignored the temporary tables of other sessions](catalog/domain_check_misses_temporary_row_leads-7.md)
 - [leads-9: a domain over a domain followed later changes of its base's default](catalog/domain_follows_base_default_leads-9.md)
@@ -349,6 +356,7 @@
 - [access-13: a policy's subquery needed `USAGE` on the schema of its table](catalog/policy_subquery_needed_usage_access-13.md)
 - [dialect-3: a primary key does not keep its name](catalog/primary_key_names_dialect-3.md)
 - [access-4: `pg_has_role` ignored a `REVOKE` under `REPEATABLE READ`](catalog/privilege_functions_ignored_revoke_access-4.md)
+- [policy-4: `REASSIGN OWNED` skips temporary tables](catalog/reassigned_temporary_table_policy-4.md)
 - [design-1: a superuser's `REFRESH` ran the owner's query with its own privileges](catalog/refresh_as_superuser_design-1.md)
 - [access-18: a superuser's `REFRESH` let a role read `convoy_index`](catalog/refresh_read_index_storage_access-18.md)
 - [access-8: `REFRESH` read a schema without `USAGE`](catalog/refresh_without_schema_usage_access-8.md)
@@ -511,10 +519,12 @@
 - [operator-1: a restore that was continued after an accepted loss lacked rows](transfer/continued_restore_after_loss_operator-1.md)
 - [operator-2: a continued restore mixed two backups with one number](transfer/continued_restore_of_another_backup_operator-2.md)
 - [leads-10: a copy and the source's commits waited for each other](transfer/copy_deadlocks_with_synchronous_commit_leads-10.md)
+- [stream-1: a copy omitted a column that was dropped after its snapshot](transfer/copy_omits_dropped_column_stream-1.md)
 - [subscriptions-19: a copy committed without another table's schema change](transfer/copy_skips_schema_change_subscriptions-19.md)
 - [wire-1: a subscription's copy removed a leading U+FEFF](transfer/copy_strips_byte_order_mark_wire-1.md)
 - [subscriptions-20: a linguistic default collation was accepted silently](transfer/default_collation_accepted_subscriptions-20.md)
 - [N15: `import` ignored the default collation of the dumped database](transfer/default_collation_of_a_dump_N15.md)
+- [stream-5: SET DEFAULT restarted the copy of all tables](transfer/default_restarts_copy_stream-5.md)
 - [operator-12: a stored value that failed its domain's check failed a logical restore](transfer/domain_check_fails_restore_operator-12.md)
 - [design-12: a domain whose default returns the domain failed each restore](transfer/domain_default_cycle_design-12.md)
 - [subscriptions-13: dropping a partition or a column during a copy failed the subscription](transfer/drop_during_copy_fails_subscriptions-13.md)
@@ -547,10 +557,12 @@
 - [assumptions-5: a deleted duplicate replaced a live row](transfer/key_dropped_and_added_assumptions-5.md)
 - [K59: a backup with a catalog above 16 MiB could not be restored](transfer/large_catalog_restore_K59.md)
 - [upgrades-9: `import` failed on a large table of a `pg_dump --inserts` file](transfer/large_dump_of_inserts_upgrades-9.md)
+- [stream-6: dropping the last partition failed a subscription](transfer/last_partition_dropped_stream-6.md)
 - [backups-8: a table's owner read hidden rows during a restore](transfer/late_forced_row_security_backups-8.md)
 - [answers-3: `import` removed a leading space](transfer/leading_space_answers-3.md)
 - [assumptions-10: an incomplete listing was not requested again](transfer/listing_not_retried_assumptions-10.md)
 - [assumptions-12: a locale with other digits made backups unrestorable](transfer/locale_digits_assumptions-12.md)
+- [stream-2: the lock of an ignored table stopped a subscription](transfer/lock_of_ignored_table_stream-2.md)
 - [assumptions-16: each retry left a backend waiting for a lock](transfer/lock_wait_leaks_backends_assumptions-16.md)
 - [operator-8: the first row became the header](transfer/lost_first_row_operator-8.md)
 - [operator-12, leads-11: dumps were misread](transfer/misread_dumps_operator-12.md)
@@ -599,7 +611,9 @@
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
 - [backups-9: a user's `setval` took the calls of a restore](transfer/setval_overload_backups-9.md)
 - [subscriptions-6: a source renamed the labels of other tables](transfer/shared_enum_label_renamed_subscriptions-6.md)
+- [stream-3: with many partitions, unrelated DDL raised the lag to 6 s](transfer/slow_read_of_many_partitions_stream-3.md)
 - [`import` dropped a row of empty strings and a trailing comma, and rounded intervals](transfer/small_import_changes_upgrades-12.md)
+- [stream-4: after a burst of DDL, a subscription waited for any open transaction](transfer/snapshot_after_burst_of_ddl_stream-4.md)
 - [wire-12: a source in WIN1252 sorted differently](transfer/source_encoding_order_wire-12.md)
 - [assumptions-14: sslrootcert was ignored with sslmode=require](transfer/sslrootcert_ignored_assumptions-14.md)
 - [leads-3: a large dump lost the rows with a known foreign key value](transfer/staged_import_and_foreign_keys_leads-3.md)
