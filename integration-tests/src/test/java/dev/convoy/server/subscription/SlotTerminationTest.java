@@ -26,7 +26,8 @@ final class SlotTerminationTest {
       try (SourceConnection connection = SourceConnection.open(source, false)) {
         new ReplicationSlot(connection, source).terminateReader();
       }
-      assertThat(holder.queryRows("SELECT slot_name FROM pg_replication_slots")).containsExactly("held");
+      assertThat(holder.queryRows("SELECT slot_name FROM pg_replication_slots"))
+          .containsExactly("held");
     }
   }
 }

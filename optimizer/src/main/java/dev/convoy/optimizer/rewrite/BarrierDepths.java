@@ -1,7 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
@@ -14,6 +13,7 @@ import dev.convoy.types.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * For each expression of a plan that can fail, the largest number of barriers above it. No rewrite

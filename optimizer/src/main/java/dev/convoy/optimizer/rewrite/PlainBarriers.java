@@ -96,7 +96,8 @@ public final class PlainBarriers {
   }
 
   /** {@code predicate} is that of the parent of {@code node}, or TRUE if that is no filter. */
-  private void collectExposedTables(PlanNode node, Expression predicate, Set<Long> tableIds, Set<PlanNode> visited) {
+  private void collectExposedTables(
+      PlanNode node, Expression predicate, Set<Long> tableIds, Set<PlanNode> visited) {
     if (node instanceof Scan scan && !isProtected(scan, Expressions.getConjuncts(predicate))) {
       tableIds.add(scan.table().tableId());
     }
