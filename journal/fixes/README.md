@@ -530,6 +530,7 @@
 - [subscriptions-13: dropping a partition or a column during a copy failed the subscription](transfer/drop_during_copy_fails_subscriptions-13.md)
 - [Dumps with catalog types, typed tables and domains](transfer/dump_catalog_types_and_typed_tables.md)
 - [`import` took a complete dump for a truncated one](transfer/dump_without_settings_swaps-6.md)
+- [final-1: a partitioned table without partitions cancels the column lists of its siblings](transfer/empty_partition_cancels_column_list_final-1.md)
 - [backups-7: a table answered as empty at the start of a repository restore](transfer/empty_table_before_restore_backups-7.md)
 - [backups-14: a repository restore gave a materialized view's rows other enum labels](transfer/enum_keys_of_a_view_backups-14.md)
 - [operator-9: `import` committed, and then exited with 1](transfer/failure_after_commit_operator-9.md)
@@ -625,6 +626,7 @@
 - [A message that failed had dropped a subscription](transfer/subscription_statement_in_failed_message.md)
 - [operator-3: day and month were swapped](transfer/swapped_day_and_month_operator-3.md)
 - [backups-10: `restore --table` added a check to the cluster's domain](transfer/table_restore_changes_domain_backups-10.md)
+- [final-3: `restore --table` misses a type in some spellings of a quoted body](transfer/table_restore_misses_type_final-3.md)
 - [backups-11: `restore --table` omitted what a function needs](transfer/table_restore_omits_sequence_backups-11.md)
 - [archive-3: `restore --table` was refused for a type that the table does not use](transfer/table_restore_selects_unused_type_archive-3.md)
 - [backups-16: `restore --table` failed for an owned sequence that no default uses](transfer/table_restore_unused_sequence_backups-16.md)

@@ -40,3 +40,6 @@ on one otherwise idle machine with 32 cores. The second build has this check, no
 
 The ranges overlap, so these short runs show no loss of throughput. They ended before their answers were checked. Separate runs of the forms `values` and `batch`, with 200,000 shipments, had no wrong answer and no wrong checksum.
 Batches that alternate tables under contention were not measured.
+
+Three checked runs of the [usual live load](../../../docs/performance.md#the-cost-of-the-fixes-in-031) at 552f3020, which has this check, used 15.9, 14.6 and 13.1 cores, against 16.3, 14.7 and 12.6 for 0.3.0.
+Their lag p99 was 7,061, 3,186 and 2,709 ms, against 7,526, 3,203 and 1,669 ms. The first run of each build shared its host, and six transactions of 0.3.0 failed in it.

@@ -98,6 +98,21 @@ final class KnownTransferIssueTest {
   }
 
   @Test
+  void restoresATypeThatABodyNamesBeforeAnEscapeString() throws Exception {
+    client.execute(
+        """
+        CREATE SCHEMA dock; CREATE TYPE dock.phase AS ENUM ('open');
+        CREATE FUNCTION dock.is_open(text) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$SELECT $1 = (dock.phase E'open')::text$$;
+        CREATE TABLE dock.gates (label text CHECK (dock.is_open(label)))""");
+    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
+    client.execute("DROP SCHEMA dock CASCADE");
+    CommandResult result =
+        runCommand(cluster, "restore", "--directory", directory, "--table=dock.gates");
+    assertThat(client.queryRows("TABLE dock.gates")).isEmpty();
+    KnownIssues.expectFailure("final-3", () -> assertThat(result.exitStatus()).isZero());
+  }
+
+  @Test
   void waitsForNoUserOfASharedSequence() throws Exception {
     client.execute("CREATE SEQUENCE ids; CREATE TABLE bills (id bigint DEFAULT nextval('ids'))");
     runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();

@@ -52,6 +52,21 @@ class KnownSubscriptionIssueTest {
   }
 
   @Test
+  void keepsColumnListBesideEmptyPartitionedTable() throws Exception {
+    source.execute(
+        """
+        CREATE TABLE fares (zone int PRIMARY KEY, margin int) PARTITION BY LIST (zone);
+        CREATE TABLE near_fares PARTITION OF fares FOR VALUES IN (1);
+        CREATE TABLE far_fares PARTITION OF fares DEFAULT PARTITION BY LIST (zone);
+        INSERT INTO fares VALUES (1, 30); CREATE PUBLICATION fares FOR TABLE fares, near_fares (zone)""");
+    convoy.execute(SourceServer.formatCreate("fares", server));
+    SourceServer.assertSameRows(source, convoy, "fares", "SELECT zone FROM fares");
+    List<String> actual = convoy.queryRows("TABLE fares");
+    convoy.execute("DROP SUBSCRIPTION fares");
+    KnownIssues.expectFailure("final-1", () -> assertThat(actual).containsExactly("1"));
+  }
+
+  @Test
   void waitsForCommitOfRestoredSource(@TempDir Path directory) throws Exception {
     try (ReferenceServer restored = SourceServer.start(15)) {
       SourceServer.restartAfterScript(restored, "cp -a \"$1\" \"$2/data\"", directory);
