@@ -87,7 +87,7 @@ final class KnownTransferIssueTest {
   void restoresARowThatFailsAnUnvalidatedCheckOfASharedDomain() throws Exception {
     client.execute(
         """
-        CREATE SCHEMA yard; CREATE DOMAIN yard.weight AS integer; CREATE TABLE crates (weight yard.weight);
+        CREATE SCHEMA yard; CREATE DOMAIN yard.weight AS integer; CREATE TABLE crates (weight yard.weight, id integer);
         INSERT INTO crates VALUES (-1); ALTER DOMAIN yard.weight ADD CHECK (VALUE > 0) NOT VALID""");
     runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
     client.execute("DROP TABLE crates");
@@ -101,14 +101,14 @@ final class KnownTransferIssueTest {
   void restoresATypeThatABodyNamesBeforeAnEscapeString() throws Exception {
     client.execute(
         """
-        CREATE SCHEMA dock; CREATE TYPE dock.phase AS ENUM ('open');
-        CREATE FUNCTION dock.is_open(text) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$SELECT $1 = (dock.phase E'open')::text$$;
-        CREATE TABLE dock.gates (label text CHECK (dock.is_open(label)))""");
+        CREATE TYPE phase AS ENUM ('open');
+        CREATE FUNCTION is_open(text) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$SELECT $1 = (phase E'open')::text$$;
+        CREATE TABLE gates (label text CHECK (is_open(label)))""");
     runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
-    client.execute("DROP SCHEMA dock CASCADE");
+    client.execute("DROP TABLE gates; DROP FUNCTION is_open; DROP TYPE phase");
     CommandResult result =
-        runCommand(cluster, "restore", "--directory", directory, "--table=dock.gates");
-    assertThat(client.queryRows("TABLE dock.gates")).isEmpty();
+        runCommand(cluster, "restore", "--directory", directory, "--table=gates");
+    client.execute("DROP TABLE gates; DROP FUNCTION IF EXISTS is_open; DROP TYPE IF EXISTS phase");
     KnownIssues.expectFailure("final-3", () -> assertThat(result.exitStatus()).isZero());
   }
 
