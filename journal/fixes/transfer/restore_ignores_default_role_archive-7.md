@@ -11,3 +11,5 @@ Found by independent test, archive-7.
 **Test.** `RestorableBackupTest.restoresAsTheDefaultRoleOfAnOrdinaryUser`.
 
 **Cost.** One query for each connection.
+
+The first form of this fix queried the role before the default settings were reset, so a default `convoy.snapshot_id` failed every backup. Seed 6 of `RandomBackupTest` showed it. The settings are now reset first.

@@ -24,7 +24,6 @@ public record Client(Connection connection) implements AutoCloseable {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
   private static final List<String> FIXED_SETTINGS =
       List.of(
-
           // A backup must fail if a policy would hide rows.
           "row_security = off",
           "statement_timeout = 0",
@@ -59,15 +58,22 @@ public record Client(Connection connection) implements AutoCloseable {
   public static Client connectWithFixedSettings(ConnectionOptions options, int hostIndex)
       throws SQLException {
     Client client = connect(options, hostIndex);
+    // A default such as convoy.snapshot_id would fail the query below.
+    client.applyFixedSettings();
     // A superuser's default role would hide the roles and privileges. That of another role owns its
     // tables.
     if (client.isSuperuser("session_user")) {
       client.changeSettingIfAllowed("role = 'none'");
-    }
-    for (String setting : FIXED_SETTINGS) {
-      client.changeSettingIfAllowed(setting);
+      // The default role may have lacked the privilege for a setting.
+      client.applyFixedSettings();
     }
     return client;
+  }
+
+  private void applyFixedSettings() throws SQLException {
+    for (String setting : FIXED_SETTINGS) {
+      changeSettingIfAllowed(setting);
+    }
   }
 
   /**
