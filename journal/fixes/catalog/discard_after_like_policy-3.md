@@ -1,9 +1,13 @@
-# policy-3: `DISCARD TEMP` always gives 40001 after `LIKE`
+# policy-3: `DISCARD TEMP` always gave 40001 after `LIKE`
 
-Open. Found by independent test, policy-3.
+Found by independent test, policy-3.
 
-**Symptom.** It fails if one temporary table has the serial default of another. Release 0.3.0 fails too.
+**Symptom.** It failed if one temporary table had the serial default of another. The cleanup after the end of such a session failed too, and with it that of all other ended sessions of the node.
 
-**Cause.** Not traced. It resembles design-18.
+**Cause.** The drop of the first table removes its sequence, and the default of the second. The second drop then presented the definition from before that change.
 
-No fix was tried. `known-issues/policy-3_discard_after_like.slt` shows it.
+**Fix.** `Transaction.dropTableById` takes the definition that the transaction's changes have left.
+
+**Test.** `SessionPrivilegeTest.dropsTemporaryTablesThatShareASequence`.
+
+**Cost.** None.

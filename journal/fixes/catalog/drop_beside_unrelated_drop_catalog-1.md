@@ -1,4 +1,4 @@
-# catalog-1: a `REPEATABLE READ` drop conflicted with that of an unrelated table
+# catalog-1: catalog-1: a `REPEATABLE READ` drop conflicted with that of an unrelated table
 
 Found by independent test, catalog-1.
 

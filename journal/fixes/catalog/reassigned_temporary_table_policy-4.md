@@ -1,9 +1,13 @@
-# policy-4: `REASSIGN OWNED` skips temporary tables
+# policy-4: `REASSIGN OWNED` skipped temporary tables
 
-Open. Found by independent test, policy-4.
+Found by independent test, policy-4.
 
-**Symptom.** The new owner gets 42501. A regression of the fix of access-15, which gave such tables an owner.
+**Symptom.** The new owner got 42501. `DROP OWNED` left the tables and their grants too.
 
-**Cause.** Not traced.
+**Cause.** Both statements listed the members of the user's schemas, and a temporary schema is no catalog object.
 
-No fix was tried. `known-issues/policy-4_reassigned_temporary_table.slt` shows it.
+**Fix.** `REASSIGN OWNED` covers the temporary relations of all sessions. `DROP OWNED` covers those of its own session, because the rows of another's may be in that session's memory.
+
+**Test.** `SessionPrivilegeTest.reassignsAndDropsOwnedTemporaryTables`.
+
+**Cost.** One pass over the catalog for each of these statements. Not measured.

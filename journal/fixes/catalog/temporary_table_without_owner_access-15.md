@@ -7,10 +7,9 @@ role that refreshed it.
 
 **Cause.** Temporary tables had no owner.
 
-**Fix.** Each gets an access control list, which is checked as any other and which `GRANT` changes.
+**Fix.** Each gets an access control list, which is checked as any other and which `GRANT` changes. So does the sequence of a serial column.
+The privilege functions, `pg_class` and the other catalogs read these lists.
 
-**Test.** `SessionPrivilegeTest.keepsATemporaryTableFromAnotherRoleOfItsSession`, `keepsATemporaryTableFromTheRefreshOfAnotherRolesView`.
+**Test.** `SessionPrivilegeTest.keepsATemporaryTableFromAnotherRoleOfItsSession`, `keepsATemporaryTableFromTheRefreshOfAnotherRolesView`, `reportsTheOwnerAndPrivilegesOfATemporaryTable`.
 
 **Cost.** One more catalog entry for each temporary table, in the existing format. Not measured.
-
-**Open.** `has_table_privilege` and `pg_class.relowner` do not read that list yet. The files `known-issues/access-15_*.slt` show it.

@@ -109,6 +109,12 @@ public interface Transaction extends AutoCloseable {
   void dropTable(TableDescriptor table);
 
   /**
+   * As {@link #dropTable}, with the definition that the transaction's changes have left. The drop
+   * of another table may have removed a default that called its sequence.
+   */
+  void dropTableById(long tableId);
+
+  /**
    * Returns {@code table} with a new table id and no indexes, as the relation of {@code previous}.
    * The current statement copies the rows. The commit fails with 40001 if another transaction has
    * changed them since the statement's snapshot.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -171,6 +172,76 @@ final class SessionPrivilegeTest {
     administrator.execute("CREATE TEMPORARY TABLE draft AS SELECT 1 AS total");
     administrator.execute("GRANT SELECT ON draft TO auditor; SET ROLE auditor");
     assertThat(administrator.queryValue("TABLE draft")).isEqualTo("1");
+  }
+
+  @Test
+  void reportsTheOwnerAndPrivilegesOfATemporaryTable() throws SQLException {
+    administrator.execute(
+        """
+        SET ROLE clerk; CREATE TEMPORARY TABLE draft (id serial PRIMARY KEY, total integer);
+        GRANT INSERT, UPDATE (total) ON draft TO auditor; SET ROLE auditor""");
+    assertThat(
+            administrator.queryRows(
+                "SELECT pg_get_userbyid(relowner) FROM pg_class WHERE relnamespace = pg_my_temp_schema()"))
+        .containsExactly("clerk", "clerk", "clerk");
+    assertThat(
+            administrator.queryValue(
+                """
+                SELECT has_table_privilege('draft', 'SELECT')::text, has_table_privilege('draft', 'INSERT')::text,
+                  has_table_privilege('clerk', 'draft', 'SELECT')::text, has_column_privilege('draft', 'total', 'UPDATE')::text,
+                  has_sequence_privilege('draft_id_seq', 'USAGE')::text"""))
+        .isEqualTo("false|true|true|true|false");
+    assertThat(
+            administrator.queryRows(
+                "SELECT grantor, privilege_type FROM information_schema.table_privileges WHERE table_name = 'draft'"))
+        .containsExactly("clerk|INSERT");
+    administrator.assertFails(DENIED, "SELECT nextval('draft_id_seq')");
+    administrator.execute("SET ROLE clerk; GRANT USAGE ON SEQUENCE draft_id_seq TO auditor");
+    administrator.execute("SET ROLE auditor; INSERT INTO draft (total) VALUES (1)");
+  }
+
+  @Test
+  void reassignsAndDropsOwnedTemporaryTables() throws SQLException {
+    administrator.execute(
+        """
+        CREATE ROLE first_planner; CREATE ROLE next_planner; SET ROLE first_planner;
+        CREATE TEMPORARY TABLE tours (id serial); CREATE INDEX tours_id ON tours (id);
+        RESET ROLE; CREATE TEMPORARY TABLE stops (id integer); GRANT SELECT ON stops TO next_planner;
+        REASSIGN OWNED BY first_planner TO next_planner; SET ROLE next_planner;
+        INSERT INTO tours DEFAULT VALUES; SET ROLE first_planner""");
+    administrator.assertFails(DENIED, "TABLE tours");
+    administrator.execute("RESET ROLE; DROP OWNED BY next_planner; SET ROLE next_planner");
+    administrator.assertFails("42P01", "TABLE tours");
+    administrator.assertFails(DENIED, "TABLE stops");
+    administrator.execute(
+        "CREATE TEMPORARY TABLE tours (id integer); CREATE INDEX tours_id ON tours (id)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DISCARD TEMP", "DISCARD ALL", "session end"})
+  @Timeout(30)
+  void dropsTemporaryTablesThatShareASequence(String action) throws Exception {
+    clerk.execute(
+        """
+        CREATE TEMPORARY TABLE shared_loads (id serial PRIMARY KEY);
+        CREATE TEMPORARY TABLE shared_copies (LIKE shared_loads INCLUDING ALL)""");
+    if (action.startsWith("DISCARD")) {
+      clerk.execute(action);
+    } else {
+      clerk.close();
+    }
+    while (!administrator
+        .queryRows("SELECT 1 FROM convoy.temporary_tables WHERE name LIKE 'shared%'")
+        .isEmpty()) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void checksThePrivilegeOfLastval() throws SQLException {
+    administrator.execute("SELECT nextval('closed.numbers'); SET ROLE auditor");
+    administrator.assertFails(DENIED, "SELECT lastval()");
+    administrator.execute("SET ROLE clerk; SELECT lastval()");
   }
 
   @Test

@@ -256,6 +256,11 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public void dropTableById(long tableId) {
+    schema.dropTable(schema.getSchema().findTable(tableId).orElseThrow());
+  }
+
+  @Override
   public TableDescriptor rewriteTable(
       TableDescriptor previous, TableDescriptor table, List<Integer> droppedOrdinals) {
     return schema.rewriteTable(previous, table, droppedOrdinals);

@@ -71,7 +71,8 @@ public final class TemporaryTableCleaner implements AutoCloseable {
   private boolean tryDropOrphans() {
     try (Transaction transaction = cluster.beginTransaction(IsolationLevel.READ_COMMITTED);
         Snapshot snapshot = transaction.acquireSnapshot()) {
-      listOrphans(snapshot.getCatalog()).forEach(transaction::dropTable);
+      listOrphans(snapshot.getCatalog())
+          .forEach(table -> transaction.dropTableById(table.tableId()));
       var _ = transaction.commit();
       return true;
     } catch (SqlException failure) {

@@ -114,7 +114,15 @@ public record AccessCatalog(CatalogContents contents) {
     return names;
   }
 
-  /** Returns every object that has an access control list. */
+  /** As {@link #listObjects(Catalog)}, followed by the relations of {@code temporarySchema}. */
+  public List<Securable> listObjects(Catalog catalog, String temporarySchema) {
+    return Stream.concat(
+            listObjects(catalog).stream(),
+            catalog.listMembers(temporarySchema).stream().map(Securable::of))
+        .toList();
+  }
+
+  /** Returns every permanent object that has an access control list. */
   public List<Securable> listObjects(Catalog catalog) {
     List<Securable> objects = new ArrayList<>(List.of(Securable.DATABASE));
     Securable.listOwnableObjects(catalog).forEach(object -> objects.add(Securable.of(object)));

@@ -96,15 +96,9 @@ public record AccessStore(Transaction transaction) {
     putNewList(relationId, list);
   }
 
-  /** A temporary table has no default privileges, and does not keep its owner from DROP ROLE. */
-  public void addTemporaryTable(Securable table, String ownerName) {
-    putNewList(
-        transaction
-            .readLatestSchema()
-            .findRelation(table.getRelationName())
-            .orElseThrow()
-            .relationId(),
-        AccessControlList.create(ownerName, Map.of()));
+  /** A temporary relation has no default privileges, and does not keep its owner from DROP ROLE. */
+  public void addTemporaryRelation(long relationId, String ownerName) {
+    putNewList(relationId, AccessControlList.create(ownerName, Map.of()));
   }
 
   private void putNewList(long relationId, AccessControlList list) {

@@ -27,7 +27,7 @@ public record Securable(Kind kind, String schema, String name) {
 
   /** The names of the constants are part of stored keys. */
   public enum Kind {
-    /** A table or view that is not temporary. */
+    /** A member of a schema. */
     RELATION,
     /**
      * The template for the relations that the role of that name creates in the schema, or in any.

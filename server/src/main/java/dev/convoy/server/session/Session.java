@@ -473,8 +473,13 @@ public final class Session implements AutoCloseable {
                   transactions.addCommitAction(
                       0, context.node().administratorPassword()::distributePassword);
                 }
-                return new AccessControlRunner(context, transactions.getGrantScopes())
-                    .runStatement(statement);
+                StatementResult result =
+                    new AccessControlRunner(context, transactions.getGrantScopes())
+                        .runStatement(statement);
+                if (statement instanceof Statement.DropOwned) {
+                  transactions.getTemporaryTables().removeOrphanedIndexes(context.transaction());
+                }
+                return result;
               });
     };
   }

@@ -2,6 +2,7 @@ package dev.convoy.server.session;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.optimizer.binder.SearchPath;
@@ -11,8 +12,6 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.local.ResidentRows;
 import dev.convoy.server.local.ResidentTables;
-import dev.convoy.server.security.AccessStore;
-import dev.convoy.server.security.Securable;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -135,8 +134,7 @@ final class TemporaryTables implements ResidentTables {
         && create.table().schema().equals(schema)
         && catalog.findTable(schema, create.table().name()).isEmpty()) {
       hasCreatedTable = true;
-      new AccessStore(context.transaction())
-          .addTemporaryTable(Securable.of(create.table()), context.authorizer().getRoleName());
+
       List<Option> options =
           statement instanceof Statement.CreateTableAs createAs
               ? createAs.options()
@@ -168,6 +166,14 @@ final class TemporaryTables implements ResidentTables {
     }
   }
 
+  /** Call after a statement that may have dropped tables without a {@link BoundStatement}. */
+  void removeOrphanedIndexes(Transaction transaction) {
+    if (!state.tableNamesByIndex().isEmpty()) {
+      CatalogContents latest = transaction.readLatestSchema();
+      removeIndexes(name -> !latest.containsRelation(new CatalogContents.Name(schema, name)));
+    }
+  }
+
   void prepareCommit(Transaction transaction) {
     if (!state.namesDroppedAtCommit().isEmpty()) {
       dropTables(transaction, state.namesDroppedAtCommit()::contains);
@@ -180,7 +186,7 @@ final class TemporaryTables implements ResidentTables {
           .filter(table -> nameFilter.test(table.name()))
           .forEach(
               table -> {
-                transaction.dropTable(table);
+                transaction.dropTableById(table.tableId());
                 removeTable(table);
               });
     }

@@ -343,10 +343,9 @@ record PrivilegeChecker(
     return authorizer.hasPrivilege(relation, Privilege.SELECT);
   }
 
-  /** System relations and the sequences of temporary tables have none. */
+  /** System relations have none. */
   private boolean hasAccessList(Securable object) {
     return SchemaNames.isUserSchema(object.schema())
-        || (TemporarySchema.isTemporary(object.schema())
-            && catalog.findSequence(object.schema(), object.name()).isEmpty());
+        || TemporarySchema.isTemporary(object.schema());
   }
 }

@@ -6,6 +6,7 @@ import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.lock.RelationLock;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.DropBinder;
 import dev.convoy.optimizer.binder.SearchPath;
@@ -16,6 +17,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.Authorizer;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -171,17 +174,20 @@ record PrivilegeWriter(
   }
 
   void reassignOwned(Statement.ReassignOwned reassign) {
-    changeOwner(listOwnedRelations(reassign.roles()), reassign.newOwner());
+    changeOwner(
+        listOwnedRelations(reassign.roles(), TemporarySchema::isTemporary), reassign.newOwner());
   }
 
   /** Drops the relations and default privileges of the roles, and revokes their privileges. */
   void dropOwned(Statement.DropOwned drop) {
-    List<Securable> owned = listOwnedRelations(drop.roles());
+    // The rows of another session's temporary table may be in that session's memory.
+    String temporarySchema = context.session().getTemporarySchema();
+    List<Securable> owned = listOwnedRelations(drop.roles(), temporarySchema::equals);
     for (String role : drop.roles()) {
       String roleName = getOwnRoleName(role);
       new PolicyRoles(context, store).removeRole(roleName);
       AccessCatalog catalog = store.readCatalog();
-      for (Securable object : catalog.listObjects(store.readRelations())) {
+      for (Securable object : catalog.listObjects(store.readRelations(), temporarySchema)) {
         if (object.isFutureRelationsOf(roleName)) {
           store.putList(object, object.createDefaultList());
         } else if (catalog.getList(object).listGranteeNames().contains(roleName)) {
@@ -229,12 +235,16 @@ record PrivilegeWriter(
     acquireLocks(RequiredLocks.createOwnerChangeLocks(context, relations));
   }
 
-  private List<Securable> listOwnedRelations(List<String> roles) {
+  private List<Securable> listOwnedRelations(
+      List<String> roles, Predicate<String> temporarySchemaFilter) {
     List<String> roleNames = roles.stream().map(this::getOwnRoleName).toList();
     roleNames.forEach(store::requireNoNewReference);
     AccessCatalog catalog = store.readCatalog();
     // As in PostgreSQL, the initial schema belongs to the database until it gets another owner.
-    return Securable.listOwnableObjects(store.readRelations()).stream()
+    return Stream.concat(
+            Securable.listOwnableObjects(store.readRelations()).stream(),
+            catalog.contents().getMap(CatalogMap.RELATIONS).values().stream()
+                .filter(relation -> temporarySchemaFilter.test(relation.schema())))
         .filter(
             object ->
                 object.relationId() != RelationDescriptor.Schema.INITIAL.relationId()

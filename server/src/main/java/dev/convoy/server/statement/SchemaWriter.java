@@ -57,7 +57,10 @@ public record SchemaWriter(StatementContext context) {
       preconditions.prepareRead(materialization.dependencies());
       context.transaction().changeSchema(new SchemaChange.Materialize(created, materialization));
     }
-    if (!TemporarySchema.isTemporary(table.schema())) {
+    if (TemporarySchema.isTemporary(table.schema())) {
+      new AccessStore(context.transaction())
+          .addTemporaryRelation(created.tableId(), context.authorizer().getRoleName());
+    } else {
       assignOwner(created.tableId(), table.schema());
     }
     setConstraints(created, List.of(), create.constraints());

@@ -125,9 +125,11 @@ public record SequenceWriter(StatementContext context) {
     long relationId =
         context.transaction().createObject(id -> sequence.withIds(id, sequence.ownerColumn()));
     context.sequences().addSequence(sequence.withIds(relationId, sequence.ownerColumn()));
+    AccessStore store = new AccessStore(context.transaction());
     if (SchemaNames.isUserSchema(sequence.schema())) {
-      new AccessStore(context.transaction())
-          .addObject(relationId, AccessControlList.create(ownerName, Map.of()));
+      store.addObject(relationId, AccessControlList.create(ownerName, Map.of()));
+    } else {
+      store.addTemporaryRelation(relationId, ownerName);
     }
   }
 }

@@ -130,7 +130,7 @@ public final class SessionSequences implements SequenceFunctions {
           getCurrentValue(
               getSequence(check, sequenceName, Privilege.USAGE, Privilege.SELECT).relationId(),
               "currval of sequence " + sequenceName);
-      case "lastval" -> getCurrentValue(lastRelationId, functionName);
+      case "lastval" -> getLastValue();
       case "setval" -> setValue(check, sequenceName, new SequencePosition(value, isCalled));
       case "last_value" -> readPosition(check, sequenceName).lastValue();
       case "last_called_value" ->
@@ -231,6 +231,15 @@ public final class SessionSequences implements SequenceFunctions {
     return value;
   }
 
+  private long getLastValue() {
+    long value = getCurrentValue(lastRelationId, "lastval");
+    checkPrivilege(
+        Securable.of(getContext().getCatalog().findRelation(lastRelationId).orElseThrow()),
+        Privilege.USAGE,
+        Privilege.SELECT);
+    return value;
+  }
+
   private long setValue(SequenceCheck check, String name, SequencePosition position) {
     getContext().settings().checkNotReadOnly();
     Sequence sequence =
@@ -285,16 +294,21 @@ public final class SessionSequences implements SequenceFunctions {
                 () ->
                     new SqlException(
                         SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a sequence"));
-    Authorizer authorizer = getContext().authorizer();
+
     // pg_sequences reads the positions in all schemas.
     if (check == SequenceCheck.SCHEMA_AND_SEQUENCE && privilege != Privilege.SELECT) {
-      authorizer.checkUsage(sequence.schema());
+      getContext().authorizer().checkUsage(sequence.schema());
     }
-    if (check != SequenceCheck.NONE
-        && SchemaNames.isUserSchema(sequence.schema())
-        && !authorizer.hasPrivilege(Securable.of(sequence), alternative)) {
-      authorizer.checkPrivilege(Securable.of(sequence), privilege);
+    if (check != SequenceCheck.NONE) {
+      checkPrivilege(Securable.of(sequence), privilege, alternative);
     }
     return sequence;
+  }
+
+  private void checkPrivilege(Securable sequence, Privilege privilege, Privilege alternative) {
+    Authorizer authorizer = getContext().authorizer();
+    if (!authorizer.hasPrivilege(sequence, alternative)) {
+      authorizer.checkPrivilege(sequence, privilege);
+    }
   }
 }

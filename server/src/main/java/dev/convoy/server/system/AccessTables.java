@@ -11,6 +11,7 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.PredefinedRole;
 import dev.convoy.server.security.Securable;
@@ -46,7 +47,13 @@ final class AccessTables {
   private record Membership(Role member, String roleName) {}
 
   private record Grant(
-      Securable object, String ownerName, String granteeName, Set<Privilege> privileges) {}
+      Securable object, String ownerName, String granteeName, Set<Privilege> privileges) {
+    @Nullable String getSchemaName() {
+      return TemporarySchema.isTemporary(object.schema())
+          ? CatalogSchema.PG_TEMP.name()
+          : Strings.emptyToNull(object.schema());
+    }
+  }
 
   private record ColumnRow(long relationOid, int columnId, Grant grant) {}
 
@@ -85,7 +92,7 @@ final class AccessTables {
                 "privileges",
                 TEXT_ARRAY,
                 grant -> grant.privileges().stream().sorted().map(Privilege::name).toList())
-            .addColumn("schema_name", TEXT, grant -> Strings.emptyToNull(grant.object().schema())),
+            .addColumn("schema_name", TEXT, Grant::getSchemaName),
         createDefaultsTable(),
         createColumnTable(),
         CatalogPolicy.createTable());
@@ -96,14 +103,11 @@ final class AccessTables {
     AccessCatalog catalog = context.getAccessCatalog();
     Map<String, Long> oids = getRoleOids(catalog);
     return relation ->
-        oids.get(
-            relation.schema().equals(CatalogSchema.PG_TEMP)
-                ? context.session().getUserName()
-                : relation
-                    .findSecurable()
-                    .map(catalog::getList)
-                    .map(AccessControlList::ownerName)
-                    .orElse(Role.ADMINISTRATOR.name()));
+        relation
+            .findSecurable()
+            // The owner of a temporary relation may have been dropped.
+            .map(object -> oids.get(catalog.getList(object).ownerName()))
+            .orElse((long) ADMINISTRATOR_OID);
   }
 
   /** Returns the getter of {@code pg_class.relacl}, which is NULL for the initial privileges. */
@@ -347,7 +351,9 @@ final class AccessTables {
   private static List<Grant> listGrants(SystemContext context) {
     AccessCatalog catalog = context.getAccessCatalog();
     List<Grant> grants = new ArrayList<>();
-    for (Securable object : catalog.listObjects(context.snapshot().getCatalog())) {
+    for (Securable object :
+        catalog.listObjects(
+            context.snapshot().getCatalog(), context.session().getTemporarySchema())) {
       AccessControlList list = context.getCurrentList(object);
       listExplicitGrants(catalog, object, list).forEach(grants::add);
       String ownerName = list.ownerName();

@@ -36,12 +36,9 @@ sealed interface CatalogRelation {
     return oid() + offset;
   }
 
-  /**
-   * Returns the object whose owner and privileges apply; nothing for a system or temporary
-   * relation.
-   */
+  /** Returns the object whose owner and privileges apply; nothing for a system relation. */
   default Optional<Securable> findSecurable() {
-    return schema().findSecurable().map(_ -> Securable.ofRelation(schema().name(), name()));
+    return Optional.empty();
   }
 
   /** A table, view or sequence of a user. */
@@ -51,6 +48,11 @@ sealed interface CatalogRelation {
     @Override
     default String name() {
       return relation().name();
+    }
+
+    @Override
+    default Optional<Securable> findSecurable() {
+      return Optional.of(Securable.of(relation()));
     }
   }
 

@@ -139,7 +139,7 @@ CREATE FUNCTION convoy_has_privilege(text, text, text, text, text) RETURN convoy
       AND (p.privileges && convoy_split_privileges($5) OR (strpos(lower($5), 'option') > 0
         AND (p.grantee_name = p.owner_name OR (p.object_kind = 'relation' AND p.grantee_name = 'convoy_own_all_tables')))));
 CREATE FUNCTION convoy_has_table_privilege(text, oid, text) RETURN CASE WHEN $1 || $3 IS NOT NULL THEN
-  (SELECT bool_or(CASE WHEN n.oid = 13002 THEN $1 = current_user WHEN n.oid IN (11, 13000, 13001) THEN convoy_lists_privilege($3, 'SELECT')
+  (SELECT bool_or(CASE WHEN n.oid IN (11, 13000, 13001) THEN convoy_lists_privilege($3, 'SELECT')
      ELSE convoy_has_privilege($1, 'relation', n.nspname, c.relname, $3) END)
    FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $2) END;
 CREATE FUNCTION has_table_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), $2::regclass,

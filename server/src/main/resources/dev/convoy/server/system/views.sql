@@ -91,9 +91,6 @@ FROM (SELECT owner_name AS grantor, grantee_name AS grantee, schema_name AS tabl
       unnest(privileges) AS privilege
     FROM convoy.privileges
     WHERE object_kind = 'relation' AND grantee_name NOT IN ('pg_read_all_data', 'pg_write_all_data', 'convoy_own_all_tables')
-    UNION ALL SELECT current_user, current_user, 'pg_temp', relname,
-      unnest('{INSERT,SELECT,UPDATE,DELETE,TRUNCATE,REFERENCES,TRIGGER}'::text[])
-    FROM pg_catalog.pg_class WHERE relnamespace = 13002 AND relkind = 'r'
     UNION ALL SELECT 'convoy', 'public', relnamespace::regnamespace::text, relname, 'SELECT'
     FROM pg_catalog.pg_class WHERE relnamespace IN (11, 13000, 13001)) p
 WHERE grantee = 'public' OR convoy_is_superuser(current_user)
