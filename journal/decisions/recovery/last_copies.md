@@ -24,7 +24,8 @@ Closes cluster-1, leads-13 and N29. These are the places that delete or truncate
 |---|---|
 | Refuse the command until the snapshots and the resharding have ended | Rejected: their end deletes the same files. |
 | Return to the old map | Rejected: the surviving new shards have later writes. |
-| Keep the files, and let each node copy them to recovered tables | Chosen. That path existed for a node that had missed a switch. An empty released map reserves the group ids, so the layout's format is unchanged. |
+| Keep the maps in the loss entry itself | Replaced: it changes the result of an entry, and so needs cluster version 5. |
+| Let the nodes wait for the inspection, before which the leader takes the maps out of the topology. Each node copies their files to recovered tables | Chosen. That path existed for a node that had missed a switch. An empty released map reserves the group ids, so the layout's format is unchanged. |
 
 **A switch that the metadata group has lost.**
 

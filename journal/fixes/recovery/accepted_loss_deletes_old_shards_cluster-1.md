@@ -6,8 +6,14 @@ Found by independent test, cluster-1.
 
 **Cause.** An accepted loss released the retired maps and the target map, and every node deletes a released map. With one replica, a resharding also cancelled itself when its source was lost, and deleted the target shards before any command.
 
-**Fix.** From cluster version 5, the loss of a current shard takes those maps out of the layout without releasing them. A node copies every shard that no map names to recovered tables. A resharding cancels itself only after each source shard has committed an entry. [The decision](../../decisions/recovery/last_copies.md) lists every deletion.
+**Fix.** A node deletes a released map only after a linearizable read has shown no uninspected loss. Before the metadata leader inspects a loss, it takes the released maps out of the topology,
+with a `ReplaceTopology` entry that release 0.3.0 also applies. A node copies every shard that no map names to recovered tables. A resharding cancels itself only after each source shard has committed an entry.
+[The decision](../../decisions/recovery/last_copies.md) lists every deletion.
 
-**Test.** `ReshardingFaultTest.recoversTheRetiredShardsAfterLossOfNewShard` and `recoversTheTargetShardsAfterLossOfSourceShard`. No test covers the cancellation.
+A first fix changed the result of the loss entry, and so left the bug open until `finalize-upgrade`. It was removed.
 
-**Cost.** Each node makes its own copy, so with three replicas the recovered tables can hold a row three times. The rule changes the result of a log entry, and so needs `finalize-upgrade`.
+A node that still runs 0.3.0 deletes at once, so the command refuses a loss of shards while such a node runs and another map exists. It cannot make that check for a loss of metadata, where the builds are unknown.
+
+**Test.** `ReshardingFaultTest.recoversTheRetiredShardsAfterLossOfNewShard` and `recoversTheTargetShardsAfterLossOfSourceShard`, at both cluster versions. No test covers the cancellation.
+
+**Cost.** Each node makes its own copy, so with three replicas the recovered tables can hold a row three times. A node that was down since a cancelled resharding also copies those shards. A deletion needs one metadata read.

@@ -6,8 +6,8 @@ Found by independent test, operator-8.
 
 **Cause.** Reading a position did not tell that it was uncertain, and the `setval` of the restore made it certain. `ALTER SEQUENCE` did the same where it copies the counter.
 
-**Fix.** From cluster version 5, the reply says so. Both kinds of backup, `convoy.definitions` and such an `ALTER SEQUENCE` then fail with the sequence's 55000, which names the remedy.
+**Fix.** Once the metadata group has left its first era, the gateway asks the leader with a read that is not logged, and so works at every cluster version. A first fix put the flag into the reply of the log entry, and needed `finalize-upgrade`. Both kinds of backup, `convoy.definitions` and such an `ALTER SEQUENCE` then fail with the sequence's 55000, which names the remedy.
 
-**Test.** `RolledBackMetadataTest.copiesNoUncertainPositionOfSequence`.
+**Test.** `RolledBackMetadataTest.copiesNoUncertainPositionOfSequence`, and `AcceptedMetadataLossTest.readsNoUncertainPositionOfSequenceBeforeFinalization`.
 
-**Cost.** No backup succeeds until each such sequence has had a `setval` or `RESTART`.
+**Cost.** No backup succeeds until each such sequence has had a `setval` or `RESTART`. A leader of release 0.3.0 lacks the read: a node that knows of an accepted loss of metadata then fails the backup with 57P03, and any other node takes the logged position.

@@ -8,6 +8,8 @@ Found by independent test, leads-15.
 
 **Fix.** If a commit has taken more than 1 s, the gateway reads the version of the last accepted loss from the metadata leader. A later one, or no answer, gives 08007. Confirming every commit was rejected: it would add a round trip, and that reply could be delayed too.
 
-**Test.** `LateCommitReplyTest`.
+A leader of release 0.3.0 lacks that request. So below cluster version 5, the gateway reads the floors of the written shards instead: every loss begins an era of its group.
 
-**Cost.** One more read for a slow commit, which gets 08007 if the metadata group then has no leader for 10 s. The request is new, and so needs cluster version 5.
+**Test.** `LateCommitReplyTest`, at both cluster versions.
+
+**Cost.** One more read for a slow commit, which gets 08007 if the metadata group then has no leader for 10 s. Below cluster version 5 it is one read for each written shard, and a fence without a loss during the commit also gives 08007.

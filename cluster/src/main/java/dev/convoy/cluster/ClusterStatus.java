@@ -57,6 +57,17 @@ public record ClusterStatus(
     return nodes.stream().map(status -> status.node().nodeId()).toList();
   }
 
+  /** Returns the running nodes whose build is known to lack {@code version}. */
+  public List<Integer> listNodeIdsBelow(ClusterVersion version) {
+    return nodes.stream()
+        .filter(status -> status.state() != NodeState.DOWN)
+        .filter(
+            status ->
+                status.build() != null && !status.build().maxClusterVersion().isAtLeast(version))
+        .map(status -> status.node().nodeId())
+        .toList();
+  }
+
   public List<ZoneStatus> describeZones() {
     return createZones().getNodeIdsByZone().entrySet().stream()
         .map(

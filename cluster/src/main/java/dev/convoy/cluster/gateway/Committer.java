@@ -58,6 +58,7 @@ final class Committer {
   long commit(CommitRequest request) {
     TransactionId transaction = request.transaction();
     long metadataLossEra = metadata.getAcceptedLosses().getMetadataEra();
+    long era = metadata.getEra();
     Stopwatch stopwatch = Stopwatch.createStarted();
     CompletableFuture<MetadataReply> reply = batcher.submit(weighRequest(request));
     return switch (awaitReply(reply, transaction)) {
@@ -65,7 +66,7 @@ final class Committer {
         lease.finishTransaction(transaction);
         requireNoLaterLoss(request, metadataLossEra);
         if (stopwatch.elapsed().compareTo(MAX_UNCONFIRMED_DELAY) > 0) {
-          confirmLateReply(version);
+          confirmLateReply(request, version, era);
         }
         yield version;
       }
@@ -85,14 +86,14 @@ final class Committer {
   }
 
   /** Asks the metadata group, because a node that was cut off is not told of a loss. */
-  private void confirmLateReply(long commitVersion) {
-    long lossVersion;
+  private void confirmLateReply(CommitRequest request, long commitVersion, long era) {
+    boolean mayBeLost;
     try {
-      lossVersion = metadata.readLossVersion().join();
+      mayBeLost = metadata.mayHaveLostCommit(request, commitVersion, era).join();
     } catch (CompletionException e) {
       throw createUnknownOutcome(SqlException.from(e).getMessage(), e);
     }
-    if (lossVersion > commitVersion) {
+    if (mayBeLost) {
       throw createPossibleLoss();
     }
   }

@@ -71,11 +71,9 @@ final class SequenceCache implements Sequences {
   @Override
   public SequencePosition readCertainPosition(
       RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
-    MetadataReply.AllocatedValues values = allocateBlock(sequence, 0, cancellationCheck);
-    if (Objects.equals(values.isUncertain(), true)) {
-      throw Sequences.createUnknownPosition(sequence);
-    }
-    return values.position();
+    SequencePosition position = readPosition(sequence, cancellationCheck);
+    return awaitReply(metadata.verifyPosition(sequence, position), cancellationCheck)
+        .orElseThrow(() -> Sequences.createUnknownPosition(sequence));
   }
 
   @Override

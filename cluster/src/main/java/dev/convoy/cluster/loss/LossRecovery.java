@@ -44,6 +44,7 @@ public record LossRecovery(
     CatalogContents latest = gateway.readSchema();
     Map<Integer, PendingLoss> losses = latest.getMap(CatalogMap.PENDING_LOSSES);
     if (PendingLoss.isInspectionPending(latest)) {
+      replacedShards.preserveReleasedMaps();
       losses.forEach(this::ensureRowsArePreserved);
       markDamagedTables(new ShardInventories(shards, losses));
       recoverRows();

@@ -7,6 +7,8 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.membership.TopologyHolder;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RaftHost;
@@ -40,6 +42,7 @@ public final class ReplacedShardRecovery {
 
   private final Transport transport;
   private final Gateway gateway;
+  private final MetadataClient metadata;
   private final TopologyHolder topology;
   private final RaftHost host;
   private final IntFunction<ReplicatedState.Factory<ShardState>> stateFactories;
@@ -53,11 +56,13 @@ public final class ReplacedShardRecovery {
   public ReplacedShardRecovery(
       Transport transport,
       Gateway gateway,
+      MetadataClient metadata,
       TopologyHolder topology,
       RaftHost host,
       IntFunction<ReplicatedState.Factory<ShardState>> stateFactories) {
     this.transport = transport;
     this.gateway = gateway;
+    this.metadata = metadata;
     this.topology = topology;
     this.host = host;
     this.stateFactories = stateFactories;
@@ -68,6 +73,21 @@ public final class ReplacedShardRecovery {
             gateway
                 .readMetadata()
                 .thenApplyAsync(_ -> new Reply(listGroupIds()), Thread::startVirtualThread));
+  }
+
+  /**
+   * Takes the released maps out of the topology, so that the nodes copy their shards instead of
+   * deleting them. Call after a read that has found an uninspected loss. Blocks.
+   */
+  void preserveReleasedMaps() {
+    for (Topology current = topology.getTopology();
+        current.getLayout().hasReleasedGroup();
+        current = topology.getTopology()) {
+      Topology replacement = current.withLayout(current.getLayout().forgetReleasedMaps());
+      Futures.await(
+          metadata.execute(new MetadataCommand.ReplaceTopology(current.version(), replacement)));
+      Futures.await(gateway.readMetadata());
+    }
   }
 
   /** Returns whether a node that answers has yet to copy its shards. Blocks. */

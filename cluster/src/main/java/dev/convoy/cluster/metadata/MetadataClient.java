@@ -6,16 +6,21 @@ import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
 import dev.convoy.cluster.metadata.MetadataProtocol.Operation;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.cluster.shard.AcceptedLosses;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -45,6 +50,7 @@ public final class MetadataClient {
         MetadataProtocol.READ.endpoint(),
         MetadataProtocol.READ_FLOOR.endpoint(),
         MetadataProtocol.READ_LOSS.endpoint(),
+        MetadataProtocol.READ_POSITION.endpoint(),
         MetadataProtocol.HEARTBEAT.endpoint(),
         MetadataProtocol.FIND_FINISHED.endpoint(),
         MetadataProtocol.STATUS.endpoint());
@@ -109,18 +115,67 @@ public final class MetadataClient {
   }
 
   /**
-   * Makes a linearizable read of the version of the last accepted loss. Returns 0 if there is none,
-   * and below cluster version 5, where the leader may lack this request.
+   * Makes a linearizable read of whether an accepted loss may include the commit of {@code request}
+   * at {@code version}, which was sent in the metadata group's {@code era}.
    */
-  public CompletableFuture<Long> readLossVersion() {
-    return clusterVersion.isAtLeast(ClusterVersion.V5)
-        ? readConfirmed(
-                MetadataProtocol.READ_LOSS,
-                new MetadataProtocol.LossRequest(),
-                TIMEOUT,
-                MetadataProtocol.ClaimedLoss::claim)
-            .thenApply(MetadataProtocol.ClaimedLoss::version)
-        : CompletableFuture.completedFuture(0L);
+  public CompletableFuture<Boolean> mayHaveLostCommit(
+      CommitRequest request, long version, long era) {
+    if (clusterVersion.isAtLeast(ClusterVersion.V5)) {
+      return readConfirmed(
+              MetadataProtocol.READ_LOSS,
+              new MetadataProtocol.LossRequest(),
+              TIMEOUT,
+              MetadataProtocol.ClaimedLoss::claim)
+          .thenApply(loss -> loss.version() > version);
+    }
+    // The leader may lack that request. But every loss begins an era of the group that has it.
+    List<CompletableFuture<Boolean>> hasLaterEras = new ArrayList<>();
+    for (CommitRequest.Participant shard : request.participants()) {
+      hasLaterEras.add(
+          readFloor(shard.shardId(), TIMEOUT)
+              .thenApply(floor -> floor.era() > shard.position().getEra()));
+    }
+    if (hasLaterEras.isEmpty()) {
+      int groupId = history.getTopology().listCurrentGroupIds().getFirst();
+      hasLaterEras.add(readFloor(groupId, TIMEOUT).thenApply(_ -> false));
+    }
+    return Futures.collectAll(hasLaterEras)
+        .thenApply(results -> results.contains(true) || getEra() != era);
+  }
+
+  /**
+   * Returns the position of {@code sequence}, or nothing if lost entries may have allocated later
+   * values. {@code loggedPosition} is from a preceding {@link MetadataCommand.AllocateValues}.
+   */
+  public CompletableFuture<Optional<SequencePosition>> verifyPosition(
+      RelationDescriptor.Sequence sequence, SequencePosition loggedPosition) {
+    return needsPositionRead()
+        .thenCompose(
+            isNeeded ->
+                isNeeded
+                    ? readConfirmed(
+                            MetadataProtocol.READ_POSITION,
+                            new MetadataProtocol.PositionRequest(sequence),
+                            TIMEOUT,
+                            MetadataProtocol.ClaimedPosition::claim)
+                        .thenApply(reply -> Optional.ofNullable(reply.position()))
+                    : CompletableFuture.completedFuture(Optional.of(loggedPosition)));
+  }
+
+  /**
+   * No entry of the first era is lost. A leader of release 0.3.0 lacks the request, which then
+   * fails, so it is asked only if this node knows of an accepted loss.
+   */
+  private CompletableFuture<Boolean> needsPositionRead() {
+    if (getEra() == 0
+        || clusterVersion.isAtLeast(ClusterVersion.V5)
+        || acceptedLosses.getMetadataEra() > 0) {
+      return CompletableFuture.completedFuture(getEra() > 0);
+    }
+    return getStatus()
+        .thenApply(
+            status ->
+                !status.listNodeIdsBelow(ClusterVersion.V5).contains(status.metadataLeaderId()));
   }
 
   /**

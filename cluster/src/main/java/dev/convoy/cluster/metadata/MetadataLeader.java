@@ -111,6 +111,11 @@ final class MetadataLeader {
     return new MetadataProtocol.ClaimedLoss(replica.claimLeadership(), state.getLastLossVersion());
   }
 
+  MetadataProtocol.ClaimedPosition readPosition(MetadataProtocol.PositionRequest request) {
+    return new MetadataProtocol.ClaimedPosition(
+        replica.claimLeadership(), state.findCertainPosition(request.sequence()).orElse(null));
+  }
+
   CompletableFuture<MetadataReply> execute(MetadataCommand command) {
     if (command instanceof MetadataCommand.RegisterGateway registration) {
       monitor.recordRegistration(registration.node().nodeId());

@@ -4,12 +4,15 @@ import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LeaderClaim;
+import dev.convoy.cluster.schema.SequencePosition;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that the metadata leader serves. */
 final class MetadataProtocol {
@@ -21,6 +24,8 @@ final class MetadataProtocol {
       new Operation<>("metadata.readFloor", FloorRequest.class, ClaimedFloor.class);
   static final Operation<LossRequest, ClaimedLoss> READ_LOSS =
       new Operation<>("metadata.readLoss", LossRequest.class, ClaimedLoss.class);
+  static final Operation<PositionRequest, ClaimedPosition> READ_POSITION =
+      new Operation<>("metadata.readPosition", PositionRequest.class, ClaimedPosition.class);
   static final Operation<Heartbeat, Heartbeat.Reply> HEARTBEAT =
       new Operation<>("metadata.heartbeat", Heartbeat.class, Heartbeat.Reply.class);
   static final Operation<Pending, Finished> FIND_FINISHED =
@@ -70,4 +75,11 @@ final class MetadataProtocol {
   /** {@code version} is that of the last accepted loss of any shard or of the metadata, or 0. */
   @Tag("ClaimedLoss")
   record ClaimedLoss(LeaderClaim claim, long version) {}
+
+  @Tag("SequencePositionRequest")
+  record PositionRequest(RelationDescriptor.Sequence sequence) {}
+
+  /** {@code position} is null if lost entries may have allocated later values. */
+  @Tag("ClaimedSequencePosition")
+  record ClaimedPosition(LeaderClaim claim, @Nullable SequencePosition position) {}
 }

@@ -59,14 +59,7 @@ public sealed interface MetadataReply {
   @Tag("AllocatedId")
   record AllocatedId(long id) implements MetadataReply {}
 
-  /**
-   * The {@code valueCount} values that end at {@code position}.
-   *
-   * @param isUncertain true if lost entries may have allocated later values; null otherwise, and
-   *     below cluster version 5
-   */
+  /** The {@code valueCount} values that end at {@code position}. */
   @Tag("AllocatedValues")
-  record AllocatedValues(
-      SequencePosition position, long valueCount, @Appended @Nullable Boolean isUncertain)
-      implements MetadataReply {}
+  record AllocatedValues(SequencePosition position, long valueCount) implements MetadataReply {}
 }

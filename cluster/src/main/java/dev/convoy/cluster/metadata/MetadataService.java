@@ -64,6 +64,7 @@ public final class MetadataService {
     registerImmediate(MetadataProtocol.READ, MetadataLeader::read);
     registerImmediate(MetadataProtocol.READ_FLOOR, MetadataLeader::readFloor);
     registerImmediate(MetadataProtocol.READ_LOSS, (current, _) -> current.readLoss());
+    registerImmediate(MetadataProtocol.READ_POSITION, MetadataLeader::readPosition);
     registerImmediate(MetadataProtocol.HEARTBEAT, MetadataLeader::recordHeartbeat);
     register(
         MetadataProtocol.STATUS, (current, _) -> current.getMonitor().awaitStatus(localNodeId));

@@ -19,7 +19,9 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
@@ -127,7 +129,7 @@ public final class MetadataState implements ReplicatedState {
         return new MetadataReply.AllocatedId(catalog.allocateTableId());
       }
       case MetadataCommand.AllocateValues(var sequence, long maxCount) -> {
-        return catalog.getSequences().allocateValues(sequence, maxCount, clusterVersion);
+        return catalog.getSequences().allocateValues(sequence, maxCount);
       }
       case MetadataCommand.SetSequencePosition set -> setSequencePosition(set);
       case MetadataCommand.ExpireEpochs(List<Long> expired) -> expired.forEach(epochs::expire);
@@ -193,7 +195,7 @@ public final class MetadataState implements ReplicatedState {
   }
 
   private void acceptLoss(List<Integer> groupIds, boolean isMetadataLoss) {
-    List<Integer> currentIds = resharding.acceptLoss(groupIds, index, clusterVersion);
+    List<Integer> currentIds = resharding.acceptLoss(groupIds, index);
     if (groupIds.isEmpty() || !currentIds.isEmpty()) {
       losses.acceptLoss(currentIds, isMetadataLoss, index);
     }
@@ -225,7 +227,7 @@ public final class MetadataState implements ReplicatedState {
     }
     Topology knownTopology = command.knownTopology();
     if (knownTopology != null) {
-      resharding.restoreLostSwitch(knownTopology, index, clusterVersion);
+      resharding.restoreLostSwitch(knownTopology, index);
     }
     acceptLoss(getShardMap().listGroupIds(), true);
   }
@@ -288,6 +290,11 @@ public final class MetadataState implements ReplicatedState {
         .mapToLong(commitLog::getLossVersion)
         .max()
         .orElse(0);
+  }
+
+  synchronized Optional<SequencePosition> findCertainPosition(
+      RelationDescriptor.Sequence sequence) {
+    return catalog.getSequences().findCertainPosition(sequence);
   }
 
   synchronized CommitFloor getFloor(int shardId) {

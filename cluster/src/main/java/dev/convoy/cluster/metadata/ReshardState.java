@@ -13,7 +13,6 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -198,7 +197,7 @@ final class ReshardState {
    * Switches to the map of {@code known}, if lost entries had done so. Its shards have all rows,
    * and those of the logged map may be deleted. Call before {@link #acceptLoss}.
    */
-  void restoreLostSwitch(Topology known, long index, ClusterVersion clusterVersion) {
+  void restoreLostSwitch(Topology known, long index) {
     if (known.hasNewerShardMapThan(topology.getTopology())) {
       restoreProgress(
           new ReshardProgress(
@@ -211,18 +210,16 @@ final class ReshardState {
               ReshardStatus.State.FINISHED,
               null));
       publishTopology(topology.getTopology().withShardsOf(known), index);
-      List<ShardMap> inactiveMaps = getLayout().listInactiveMaps();
       publishLayout(getLayout().releaseTarget().releaseRetiredMaps(Long.MAX_VALUE), index);
-      preserveMaps(inactiveMaps, index, clusterVersion);
     }
   }
 
   /**
    * Removes every map but the current one, since each may disagree with what remains after a loss.
-   * Returns those of {@code groupIds} that still exist.
+   * The nodes keep their files while the loss is uninspected. Returns those of {@code groupIds}
+   * that still exist.
    */
-  List<Integer> acceptLoss(List<Integer> groupIds, long index, ClusterVersion clusterVersion) {
-    List<ShardMap> inactiveMaps = getLayout().listInactiveMaps();
+  List<Integer> acceptLoss(List<Integer> groupIds, long index) {
     // A node that has missed the switch may have the last copy of some rows.
     publishLayout(getLayout().forgetReplacedMaps(), index);
     if (getLayout().target() != null) {
@@ -237,17 +234,7 @@ final class ReshardState {
                         CatalogMap.RETAINED_SNAPSHOTS.createEntry(entry.getKey(), null)))
             .toList());
     releaseRetiredMaps(Long.MAX_VALUE, index);
-    if (groupIds.stream().anyMatch(getLayout().current()::containsGroup)) {
-      preserveMaps(inactiveMaps, index, clusterVersion);
-    }
     return groupIds.stream().filter(commitLog::containsGroup).toList();
-  }
-
-  /** Makes the nodes copy the released {@code maps} to recovered tables, and not delete them. */
-  private void preserveMaps(List<ShardMap> maps, long index, ClusterVersion clusterVersion) {
-    if (clusterVersion.isAtLeast(ClusterVersion.V5)) {
-      publishLayout(getLayout().forgetMaps(maps), index);
-    }
   }
 
   void releaseRetiredMaps(long horizon, long index) {

@@ -16,6 +16,7 @@ import dev.convoy.types.io.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,14 +68,10 @@ final class SequenceCounters {
     }
   }
 
-  MetadataReply allocateValues(
-      RelationDescriptor.Sequence sequence, long maxCount, ClusterVersion version) {
+  MetadataReply allocateValues(RelationDescriptor.Sequence sequence, long maxCount) {
     Counter counter = getCounter(sequence);
     if (maxCount == 0) {
-      return new MetadataReply.AllocatedValues(
-          counter.position(),
-          0,
-          (counter.isUncertain() && version.isAtLeast(ClusterVersion.V5)) ? true : null);
+      return new MetadataReply.AllocatedValues(counter.position(), 0);
     }
     if (counter.isUncertain()) {
       throw Sequences.createUnknownPosition(sequence);
@@ -86,7 +83,13 @@ final class SequenceCounters {
     SequencePosition position =
         new SequencePosition(firstValue + furtherCount * options.increment(), true);
     putCounter(new Counter(counter.key(), position, false, counter.nonces()));
-    return new MetadataReply.AllocatedValues(position, furtherCount + 1, null);
+    return new MetadataReply.AllocatedValues(position, furtherCount + 1);
+  }
+
+  /** Returns nothing if lost entries may have allocated later values. */
+  Optional<SequencePosition> findCertainPosition(RelationDescriptor.Sequence sequence) {
+    Counter counter = getCounter(sequence);
+    return counter.isUncertain() ? Optional.empty() : Optional.of(counter.position());
   }
 
   private static long getNextValue(

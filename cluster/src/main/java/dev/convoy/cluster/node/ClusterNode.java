@@ -197,6 +197,7 @@ public final class ClusterNode implements Cluster {
         new ReplacedShardRecovery(
             transport,
             gateway,
+            metadata,
             topology,
             host,
             groupId ->
@@ -303,7 +304,14 @@ public final class ClusterNode implements Cluster {
     threads.repeat(
         "placement",
         TICK,
-        new ReplicaReconciler(gateway, topology, exchange, directory, logVerifier, replicas)
+        new ReplicaReconciler(
+                gateway,
+                topology,
+                exchange,
+                directory,
+                logVerifier,
+                replicas,
+                new ReleaseCheck(gateway, topology))
             ::reconcileReplicas);
     threads.repeat(
         "membership",

@@ -87,7 +87,7 @@ final class LocalReplicas {
    * Without {@code isTopologySaved}, it opens and deletes nothing. It still closes the replicas
    * that have moved, so that a node with a failed disk can be removed.
    */
-  void reconcile(Topology topology, boolean isTopologySaved) {
+  void reconcile(Topology topology, boolean isTopologySaved, ReleaseCheck releaseCheck) {
     if (topology.version() == reconciledVersion && closedReplicas.isEmpty()) {
       return;
     }
@@ -99,7 +99,7 @@ final class LocalReplicas {
 
     boolean isReconciled = replicas.keySet().containsAll(hostedIds);
     if (isTopologySaved) {
-      isReconciled &= tryDeleteReleasedReplicas(topology);
+      isReconciled &= tryDeleteReleasedReplicas(topology, releaseCheck);
     }
     for (int groupId : topology.listGroupIds()) {
       if (hostedIds.contains(groupId)
@@ -134,7 +134,7 @@ final class LocalReplicas {
    * No snapshot reads these. But until the current shards run here, those that they have replaced
    * may be the last copy of their rows. Returns whether all are deleted.
    */
-  private boolean tryDeleteReleasedReplicas(Topology topology) {
+  private boolean tryDeleteReleasedReplicas(Topology topology, ReleaseCheck releaseCheck) {
     closedReplicas.keySet().removeIf(groupId -> !topology.hasGroup(groupId));
     replicas.keySet().stream()
         .filter(groupId -> !topology.hasGroup(groupId))
@@ -152,7 +152,8 @@ final class LocalReplicas {
       if (mayBeLastCopy && isRecovering) {
         deletionNanos = System.nanoTime() + DELETION_DELAY.toNanos();
       }
-      if (mayBeLastCopy && System.nanoTime() - deletionNanos < 0) {
+      if ((mayBeLastCopy && System.nanoTime() - deletionNanos < 0)
+          || (!storedIds.isEmpty() && !releaseCheck.isReleaseConfirmed(topology))) {
         isComplete = false;
       } else {
         storedIds.forEach(groupId -> deleteReplica(groupId, null));

@@ -14,7 +14,8 @@ record ReplicaReconciler(
     PeerStateExchange exchange,
     NodeDirectory directory,
     ShardLogVerifier logVerifier,
-    LocalReplicas replicas) {
+    LocalReplicas replicas,
+    ReleaseCheck releaseCheck) {
   void reconcileReplicas() {
     boolean mayOpenShards =
         gateway.hasRegistered()
@@ -28,13 +29,13 @@ record ReplicaReconciler(
       }
     } catch (SqlException e) {
       if (mayOpenShards) {
-        replicas.reconcile(current, false);
+        replicas.reconcile(current, false, releaseCheck);
       }
       throw e;
     }
 
     if (mayOpenShards) {
-      replicas.reconcile(current, true);
+      replicas.reconcile(current, true, releaseCheck);
     } else {
       replicas.openMetadataReplica(current);
     }

@@ -108,27 +108,24 @@ public record ShardLayout(
         released.stream().filter(map -> !precedesCurrentMap(map)).toList());
   }
 
-  /**
-   * Takes {@code maps} out of the released ones, so that the nodes keep their files. A map without
-   * shards keeps their group ids from being used again.
-   */
-  public ShardLayout forgetMaps(List<ShardMap> maps) {
-    int nextGroupId = computeNextGroupId();
-    return new ShardLayout(
-        retired,
-        current,
-        target,
-        Stream.concat(
-                released.stream().filter(map -> !maps.contains(map)),
-                maps.stream()
-                    .filter(map -> !precedesCurrentMap(map))
-                    .map(_ -> new ShardMap(nextGroupId, nextGroupId, 0)))
-            .toList());
+  /** Returns whether the nodes delete the replicas of any group. */
+  public boolean hasReleasedGroup() {
+    return released.stream().anyMatch(map -> map.shardCount() > 0);
   }
 
-  /** Returns the retired maps and the target map. */
-  public List<ShardMap> listInactiveMaps() {
-    return streamMaps().filter(map -> !map.equals(current)).toList();
+  /**
+   * Makes the nodes keep the files of all released maps. A map without shards keeps their group ids
+   * from being used again.
+   */
+  public ShardLayout forgetReleasedMaps() {
+    int nextGroupId = computeNextGroupId();
+    return new ShardLayout(
+        retired, current, target, List.of(new ShardMap(nextGroupId, nextGroupId, 0)));
+  }
+
+  /** Returns whether a retired map or a target map exists. */
+  public boolean hasInactiveMap() {
+    return target != null || !retired.isEmpty();
   }
 
   public boolean precedesCurrentMap(ShardMap map) {

@@ -31,8 +31,7 @@ final class SequenceCountersTest {
   }
 
   private long allocateLastValue(RelationDescriptor.Sequence sequence, long count) {
-    return ((MetadataReply.AllocatedValues)
-            counters.allocateValues(sequence, count, ClusterVersion.LATEST))
+    return ((MetadataReply.AllocatedValues) counters.allocateValues(sequence, count))
         .position()
         .lastValue();
   }

@@ -3,21 +3,29 @@ package dev.convoy.cluster.node;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SequenceOptions;
+import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +54,33 @@ final class AcceptedMetadataLossTest {
   @AfterEach
   void closeCluster() {
     cluster.close();
+  }
+
+  @Test
+  void readsNoUncertainPositionOfSequenceBeforeFinalization() throws IOException {
+    cluster.resetToClusterVersion4();
+    SequenceOptions options = new SequenceOptions(SqlType.BIGINT, 1, 1, 1000, 1, 1, false, 0, 1);
+    LongFunction<RelationDescriptor.Sequence> describeSequence =
+        id ->
+            new RelationDescriptor.Sequence(id, "public", "ids", options, null, IdentityKind.NONE);
+    RelationDescriptor.Sequence sequence;
+    try (Transaction transaction = accounts.begin(2)) {
+      sequence = describeSequence.apply(transaction.createObject(describeSequence::apply));
+      transaction.commit();
+    }
+    Sequences sequences = cluster.getNode(2).getSequences();
+    assertThat(sequences.readCertainPosition(sequence, () -> {}).lastValue()).isEqualTo(1);
+    cluster.stop(1);
+    cluster.backUpDisk(1);
+    cluster.start(1);
+    cluster.waitUntilUp();
+    var _ = sequences.allocateValue(sequence, () -> {}, () -> {});
+    loseMetadata();
+
+    assertThatThrownBy(() -> sequences.readCertainPosition(sequence, () -> {}))
+        .hasMessageContaining("is unknown after a loss of data");
+    sequences.setPosition(sequence, new SequencePosition(7, true), () -> {});
+    assertThat(sequences.readCertainPosition(sequence, () -> {}).lastValue()).isEqualTo(7);
   }
 
   @Test

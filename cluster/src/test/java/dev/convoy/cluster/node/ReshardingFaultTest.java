@@ -26,6 +26,8 @@ import java.util.stream.LongStream;
 import org.assertj.core.extractor.Extractors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses and elections during and after a resharding. Node 1 is the metadata group. */
 final class ReshardingFaultTest {
@@ -33,9 +35,13 @@ final class ReshardingFaultTest {
 
   @TempDir Path directory;
 
-  @Test
-  void recoversTheRetiredShardsAfterLossOfNewShard() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversTheRetiredShardsAfterLossOfNewShard(boolean isFinalized) throws IOException {
     try (TestCluster cluster = startCluster(3, 1)) {
+      if (!isFinalized) {
+        cluster.resetToClusterVersion4();
+      }
       createAccounts(cluster);
       int survivorId = getMemberId(cluster, 0);
       cluster.getNode(1).getRetainedSnapshots().retainSnapshot(7);
@@ -48,11 +54,16 @@ final class ReshardingFaultTest {
     }
   }
 
-  @Test
-  void recoversTheTargetShardsAfterLossOfSourceShard() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversTheTargetShardsAfterLossOfSourceShard(boolean isFinalized) throws IOException {
     try (TestCluster cluster = startCluster(3, 1)) {
+      if (!isFinalized) {
+        cluster.resetToClusterVersion4();
+      }
       Accounts accounts = createAccounts(cluster);
       var _ = startBlockedResharding(cluster, 2);
+      int nextGroupId = getTopology(cluster, 1).getLayout().computeNextGroupId();
       int lostId = getMemberId(cluster, 0);
       int survivorId = lostId == 2 ? 3 : 2;
       eraseNode(cluster, lostId, 2);
@@ -61,7 +72,7 @@ final class ReshardingFaultTest {
       assertThat(LossResult.awaitRecovery(cluster).keysBySourceName().get("accounts"))
           .hasSizeBetween(1, ROW_COUNT - 1);
       assertThat(accounts.read(1)).isEmpty();
-      assertThat(getTopology(cluster, 1).getLayout().computeNextGroupId()).isEqualTo(3);
+      assertThat(getTopology(cluster, 1).getLayout().computeNextGroupId()).isEqualTo(nextGroupId);
     }
   }
 
@@ -158,6 +169,7 @@ final class ReshardingFaultTest {
     waitUntil(
         "node 2 has the old map",
         () -> getTopology(cluster, 2).listCurrentGroupIds().equals(List.of(0)));
+    waitUntil("node 1 reaches node 2", () -> cluster.getTransport(1).isReachable(2));
     return accounts;
   }
 

@@ -36,6 +36,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.io.File;
@@ -328,6 +329,21 @@ final class TestCluster implements AutoCloseable {
           }
         });
     waitUntilUp();
+  }
+
+  /**
+   * Erases the only metadata member, node 1, of a cluster without tables. The new log starts at the
+   * cluster version of release 0.3.0, in a new era.
+   */
+  void resetToClusterVersion4() throws IOException {
+    stop(1);
+    eraseDisk(1);
+    start(1);
+    acceptDataLoss(1);
+    var _ = LossResult.awaitRecovery(this);
+    try (Snapshot snapshot = getNode(1).acquireSnapshot()) {
+      assertThat(snapshot.getClusterVersion()).isEqualTo(ClusterVersion.V4);
+    }
   }
 
   /** Cuts all connections between {@code nodeId} and the others, also those that restart. */
