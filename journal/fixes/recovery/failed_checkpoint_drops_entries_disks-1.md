@@ -9,7 +9,8 @@ Found by independent test, disks-1.
 **Fix.** Every checkpoint writes its appends again, from memory, and syncs them through the same descriptor. The flag that requested a replay is gone. [The decision](../../decisions/recovery/shared_log_checkpoints.md) has the options.
 
 **Test.** `SharedLogFaultTest.repeatsTheWritesOfBothFilesAfterFailedSync` and `repeatsWritesWhoseFailureAnotherDescriptorHasConsumed`.
-At 507c43d5 and shortly before, the tester's script kept all rows in two of six runs. The other four could not connect while the write errors lasted, and ended before the power loss.
-In the two of those whose logs were read, the metadata log had failed with `ENOSPC`, once just after the failing logs were copied to new files. Whether those copies cause it is unconfirmed.
+
+**A regression of the fix of disks-3.** The tester's script then could not connect in seven of nine runs. The copy of a failing log had deleted the old file, and ext4 gave its failing blocks to the next copy and to the metadata log.
+The old file now stays as `archived-shard-*`, once for each log file. `SharedLogFaultTest.keepsTheFailingFileOfCopiedLog` shows that.
 
 **Cost.** Each append is copied to the page cache twice, and stays on the heap until its checkpoint: usually up to 8 MiB a node, and at most 64 MiB. Speed was not measured.

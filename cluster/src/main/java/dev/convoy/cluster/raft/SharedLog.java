@@ -3,6 +3,8 @@ package dev.convoy.cluster.raft;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,7 @@ final class SharedLog {
   /** A file grows to this size while the checkpoint of the other one lasts. */
   private static final int MAX_FILE_BYTES = 4 * CHECKPOINT_BYTES;
 
+  private final Path directory;
   private final Executor executor;
   private final Object checkpointLock = new Object();
   private final List<SharedLogFile> files;
@@ -40,6 +43,7 @@ final class SharedLog {
    * The first {@link #checkpoint} replays what an earlier process has left in {@code directory}.
    */
   SharedLog(Path directory, Executor executor) {
+    this.directory = directory;
     this.executor = executor;
     activeFile = new SharedLogFile(directory, "shared-log-0");
     previousFile = new SharedLogFile(directory, "shared-log-1");
@@ -125,12 +129,25 @@ final class SharedLog {
         for (SharedLogFile file : files) {
           for (Path path : file.listLogPaths(groupId)) {
             LOG.warn("Copying {} to a new file: {}", path, e.toString());
-            DurableFiles.replaceFile(path, StoredLog.readPages(path));
+            copyLogFile(groupId, path);
           }
         }
         checkpointLog(groupId);
       }
     }
+  }
+
+  /**
+   * Keeps the first version of the file under another name. The file system would otherwise give
+   * its failing blocks to the next copy, or to the metadata log.
+   */
+  private void copyLogFile(int groupId, Path path) throws IOException {
+    Path archive =
+        directory.resolve("archived-" + RaftHost.getGroupName(groupId) + "-" + path.getFileName());
+    if (Files.notExists(archive, LinkOption.NOFOLLOW_LINKS)) {
+      Files.createLink(archive, path);
+    }
+    DurableFiles.replaceFile(path, StoredLog.readPages(path));
   }
 
   private void checkpointFiles() throws IOException {

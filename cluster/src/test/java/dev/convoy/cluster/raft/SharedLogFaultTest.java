@@ -88,6 +88,20 @@ final class SharedLogFaultTest {
     assertThat(listStoredIndexes(1)).containsExactly(1L);
   }
 
+  /** The file system would give the failing blocks of a deleted file to other logs. */
+  @Test
+  void keepsTheFailingFileOfCopiedLog() throws IOException {
+    appendShared(0);
+    Files.delete(getLogFile(0));
+    Path failingFile = Path.of("/dev/full");
+    Files.createSymbolicLink(getLogFile(0), failingFile);
+
+    sharedLog.checkpointClosedLog(0);
+    assertThat(listStoredIndexes(0)).containsExactly(2L);
+    Path archive = directory.resolve("archived-shard-0-" + getLogFile(0).getFileName());
+    assertThat(Files.readSymbolicLink(archive)).isEqualTo(failingFile);
+  }
+
   /** Block 0 has entry 2. */
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "1, false", "1, true"})
