@@ -1,5 +1,7 @@
 package dev.convoy.cli;
 
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import dev.convoy.cli.transfer.backup.DurationParser;
 import dev.convoy.cli.transfer.backup.RepositoryOptions;
 import dev.convoy.cli.transfer.client.ProgressBar;
@@ -99,12 +101,12 @@ final class RepositoryCommand {
               description =
                   "Delete the backups that are older than this, such as 7d, but never the latest. Without it, all are kept.")
           @Nullable String retention) {
-    Instant minTime =
+    Duration duration =
         retention == null
-            ? Instant.MIN
-            : Instant.now().minus(DurationParser.parseDuration("--keep", retention));
+            ? ChronoUnit.FOREVER.getDuration()
+            : DurationParser.parseDuration("--keep", retention);
     try (Repository repository = Repository.open(options.getLocation())) {
-      System.out.println(new RepositoryPruner(repository).pruneBackups(minTime, true).formatText());
+      System.out.println(new RepositoryPruner(repository).pruneBackups(Instant.now(), duration, true).formatText());
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.convoy.repository;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.time.Duration;
 import dev.convoy.repository.store.ObjectStore;
 import java.time.Instant;
 import java.util.HashMap;
@@ -14,15 +17,28 @@ import java.util.Set;
  * and other pruners.
  */
 public final class RepositoryPruner {
+  /** Above this count, a run that can delete only a few backups reads only their descriptors. */
+  private static final int MAX_FULLY_READ_COUNT = 100;
+
+  private static final int OLDEST_COUNT = 3;
+
   private final Repository repository;
   private final ObjectStore store;
 
-  /** What was deleted. */
-  public record Result(long backupCount, long byteCount) {
+  /**
+   * What was deleted.
+   *
+   * @param deferredCount the backups that have expired only by the clock; see {@link BackupAges}
+   */
+  public record Result(long backupCount, long byteCount, long deferredCount) {
     public String formatText() {
-      return "Pruning has deleted %d backups and %d bytes.".formatted(backupCount, byteCount);
+      return "Pruning has deleted %d backups and %d bytes.".formatted(backupCount, byteCount)
+          + (deferredCount <= 0 ? "" : " It keeps %d older backups, because an unusually long pause after them may be an error of a clock; a shorter --keep deletes them.".formatted(deferredCount));
     }
   }
+
+  /** An intact backup, and its index in the listing. */
+  private record ListedBackup(int index, long timeMillis) {}
 
   public RepositoryPruner(Repository repository) {
     this.repository = repository;
@@ -30,23 +46,31 @@ public final class RepositoryPruner {
   }
 
   /**
-   * Deletes the backups before {@code minTime}, but never the latest.
+   * Deletes the backups that are older than {@code retention}, but never the latest.
    *
    * @param isExhaustive whether to read the manifests of all kept backups. Otherwise, what a failed
    *     attempt has left may stay as long as the backup with its number.
    */
-  public Result pruneBackups(Instant minTime, boolean isExhaustive) {
+  public Result pruneBackups(Instant now, Duration retention, boolean isExhaustive) {
     BackupListing listing = repository.listBackups();
     List<Long> numbers = listing.numbers();
     if (numbers.isEmpty()) {
-      return new Result(0, 0);
+      return new Result(0, 0, 0);
     }
-    int expiredCount = countExpiredBackups(numbers, minTime);
+    long nowMillis = now.toEpochMilli();
+    List<ListedBackup> backups = readIntactBackups(numbers.subList(0, numbers.size() > MAX_FULLY_READ_COUNT ? OLDEST_COUNT : 0));
+    long[] ages = measureClockAges(backups, nowMillis);
+    if (backups.size() < OLDEST_COUNT || isExpired(ages[OLDEST_COUNT - 1], retention) || Arrays.stream(ages).anyMatch(age -> age < 0)) {
+      backups = readIntactBackups(numbers);
+      ages = BackupAges.measureAges(backups.stream().mapToLong(ListedBackup::timeMillis).toArray(), nowMillis);
+    }
+    int expiredCount = countExpiredBackups(backups, ages, retention);
+    int deferredCount = countExpiredBackups(backups, measureClockAges(backups, nowMillis), retention) - expiredCount;
     long firstNumber = numbers.get(expiredCount);
     // A backup without a descriptor stays until a later one expires, since it may still be
     // recovered.
     if (expiredCount == 0 && firstNumber > listing.firstNumber()) {
-      return new Result(0, 0);
+      return new Result(0, 0, deferredCount);
     }
     if (expiredCount > 0) {
       var _ = repository.raiseMarker(BackupListing.KeyKind.FIRST, firstNumber);
@@ -60,27 +84,31 @@ public final class RepositoryPruner {
         deleteUnusedObjects(
             isExhaustive
                 ? numbers.subList(expiredCount, numbers.size())
-                : List.of(firstNumber, numbers.getLast())));
+                : List.of(firstNumber, numbers.getLast())), deferredCount);
   }
 
-  /** A corrupt descriptor expires with the next intact one. */
-  private int countExpiredBackups(List<Long> numbers, Instant minTime) {
-    int expiredCount = 0;
-    boolean isPreviousExpired = false;
-    for (int index = 0; index < numbers.size(); index++) {
-      long number = numbers.get(index);
-      Optional<BackupDescriptor> backup =
-          Repository.readIfIntact(() -> repository.readBackup(number));
-      boolean isExpired = backup.filter(intact -> intact.getTime().isBefore(minTime)).isPresent();
-      if (isExpired || (isPreviousExpired && backup.isPresent())) {
-        expiredCount = index;
-      }
-      if (backup.isPresent() && !isExpired) {
-        break;
-      }
-      isPreviousExpired = isExpired;
+  private List<ListedBackup> readIntactBackups(List<Long> numbers) {
+    return IntStream.range(0, numbers.size()).boxed()
+        .flatMap(index -> Repository.readIfIntact(() -> repository.readBackup(numbers.get(index)))
+             .map(backup -> new ListedBackup(index, backup.timeMillis())).stream())
+        .toList();
+  }
+
+  private static long[] measureClockAges(List<ListedBackup> backups, long nowMillis) {
+    return backups.stream().mapToLong(backup -> nowMillis - backup.timeMillis()).toArray();
+  }
+
+  /** Returns the index of the first backup to keep. A corrupt one expires with the previous intact one. */
+  private static int countExpiredBackups(List<ListedBackup> backups, long[] ages, Duration retention) {
+    int position = 0;
+    while (position < backups.size() && isExpired(ages[position], retention)) {
+      position++;
     }
-    return expiredCount;
+    return position == 0 ? 0 : backups.get(Math.min(position, backups.size() - 1)).index();
+  }
+
+  private static boolean isExpired(long ageMillis, Duration retention) {
+    return Duration.ofMillis(ageMillis).compareTo(retention) > 0;
   }
 
   /**

@@ -3,6 +3,9 @@ package dev.convoy.repository;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.collect.Maps;
 import dev.convoy.repository.ShardWriter.FileIdentity;
 import dev.convoy.repository.store.ObjectStore;
@@ -184,7 +187,7 @@ class RepositoryTest {
         var _ =
             new RepositoryPruner(unreliable)
                 .pruneBackups(
-                    Instant.ofEpochMilli(timeMillis + 1 - random.nextInt(4)), random.nextBoolean());
+                    Instant.ofEpochMilli(timeMillis + 1 - random.nextInt(4)), Duration.ZERO, random.nextBoolean());
       } else {
         var _ = takeBackup(unreliable, random.ints(6, 0, 10).distinct());
       }
@@ -243,15 +246,53 @@ class RepositoryTest {
     assertThat(repository.findBackup(Instant.ofEpochMilli(2)).number()).isEqualTo(2);
     assertThat(
             new RepositoryPruner(repository)
-                .pruneBackups(Instant.ofEpochMilli(3), false)
+                .pruneBackups(Instant.ofEpochMilli(5), Duration.ofMillis(2), false)
                 .backupCount())
         .isEqualTo(2);
     assertThat(objects.keySet()).filteredOn(key -> key.endsWith(".pack")).hasSize(1);
     assertThatThrownBy(() -> repository.findBackup(Instant.ofEpochMilli(2)))
         .hasMessageContaining("no backup at or before");
-    var _ = new RepositoryPruner(repository).pruneBackups(Instant.MAX, false);
+    var _ = new RepositoryPruner(repository).pruneBackups(Instant.ofEpochMilli(5), Duration.ZERO, false);
     assertThat(repository.listBackups().numbers()).containsExactly(4L);
     assertLatestIsRestorable();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 365})
+  void prunesNothingEarlyOnAClockThatIsAhead(int leadDays) {
+    takeHourlyBackups(120);
+    long correctMillis = timeMillis;
+    timeMillis += Duration.ofDays(leadDays).toMillis();
+    assertThat(pruneAfterAWeek()).isZero();
+    takeHourlyBackups(3);
+    assertThat(pruneAfterAWeek()).isZero();
+    // After the correction, the false times do not delay the expiry of later backups.
+    timeMillis = correctMillis + Duration.ofHours(3).toMillis();
+    takeHourlyBackups(400);
+    var _ = pruneAfterAWeek();
+    assertThat(repository.listBackups().numbers()).hasSize(7 * 24);
+    assertLatestIsRestorable();
+  }
+
+  @Test
+  void prunesTheBackupsBeforeAJumpOfTheClockOnceTheyExpire() {
+    takeHourlyBackups(24);
+    timeMillis += Duration.ofDays(365).toMillis();
+    takeHourlyBackups(6 * 24 + 12);
+    assertThat(pruneAfterAWeek()).isEqualTo(12);
+  }
+
+  private void takeHourlyBackups(int count) {
+    for (int index = 0; index < count; index++) {
+      timeMillis += Duration.ofHours(1).toMillis() - 1;
+      var _ = takeBackup(repository, IntStream.of(0));
+    }
+  }
+
+  private long pruneAfterAWeek() {
+    return new RepositoryPruner(repository)
+        .pruneBackups(Instant.ofEpochMilli(timeMillis + 1), Duration.ofDays(7), false)
+        .backupCount();
   }
 
   @Test

@@ -245,7 +245,7 @@ public final class BackupService implements AutoCloseable {
       try (Repository repository = Repository.open(location)) {
         lines.add(
             new RepositoryPruner(repository)
-                .pruneBackups(Instant.now().minusMillis(retentionMillis), false)
+                .pruneBackups(Instant.now(), Duration.ofMillis(retentionMillis), false)
                 .formatText());
       }
     }
