@@ -42,25 +42,6 @@ final class KnownTransferIssueTest {
   }
 
   @Test
-  void refusesTextOfAnUnknownCollation() throws Exception {
-    Path dump =
-        Files.writeString(
-            directory.resolve("dump.sql"), "CREATE TABLE public.cities (\n    name text\n);\n");
-    CommandResult result = runCommand(cluster, "import", dump);
-    KnownIssues.expectFailure(
-        "N15", () -> assertThat(result.output()).contains("--byte-order-text"));
-  }
-
-  @Test
-  void takesNoRowOfTextForAHeader() throws Exception {
-    Path file = Files.writeString(directory.resolve("cities.csv"), "Hamburg,DE\nLyon,FR\n");
-    boolean isComplete =
-        runCommand(cluster, "import", file).exitStatus() != 0
-            || client.queryRows("TABLE cities").size() == 2;
-    KnownIssues.expectFailure("E9", () -> assertThat(isComplete).isTrue());
-  }
-
-  @Test
   void restoresACallThatALaterOverloadMakesAmbiguous() throws Exception {
     CommandResult result =
         restoreBackupOf(

@@ -176,7 +176,7 @@ class TransferTest {
     runCommand(
             cluster,
             "import",
-            "src/test/resources/clients/dump_inserts.sql",
+            "src/test/resources/clients/dump_inserts.sql", "--byte-order-text",
             "--omit-generated-columns",
             "--text=*")
         .getCheckedOutput();
@@ -263,7 +263,7 @@ class TransferTest {
         runCommand(
                 cluster,
                 "import",
-                "src/test/resources/clients/dump.sql",
+                "src/test/resources/clients/dump.sql", "--byte-order-text",
                 "--replicate=Import Notes")
             .getCheckedOutput(3);
     assertThat(output)

@@ -37,6 +37,7 @@ public final class CsvFile implements TableFile {
   private boolean namesNewTable;
 
   public CsvFile(Path path, CsvOptions options, ValueOptions valueOptions) {
+if (options.hasHeader && options.hasNoHeader) { throw new IllegalArgumentException("--header contradicts --no-header"); }
     this.path = path;
     this.options = options;
     this.valueOptions = valueOptions;
@@ -76,7 +77,9 @@ public final class CsvFile implements TableFile {
               + found.row().getNames()
               + "; give every column a name, or use --skip-lines or --no-header");
     }
-    found.checkBooleanNames();
+    if (!options.hasHeader) {
+HeaderEvidence.requireEvidentHeader(found);
+}
     return names;
   }
 

@@ -1,6 +1,5 @@
 package dev.convoy.cli.transfer.csv;
 
-import dev.convoy.cli.transfer.table.TypeInference;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,34 +83,7 @@ record CsvHeader(
     }
   }
 
-  /**
-   * Refuses a row with a boolean above booleans, unless another of its fields is a name above typed
-   * values.
-   */
-  void checkBooleanNames() {
-    List<String> names = row.getNames();
-    boolean hasBooleanColumn = false;
-    for (int index = 0; index < names.size(); index++) {
-      List<String> values = listSampledValues(index);
-      if (TypeInference.isBoolean(names.get(index))
-          && values.stream().allMatch(TypeInference::isBoolean)) {
-        hasBooleanColumn |= !values.isEmpty();
-      } else if (values.stream()
-          .anyMatch(
-              value ->
-                  TypeInference.isTyped(value)
-                      || value.codePoints().noneMatch(Character::isLetter))) {
-        return;
-      }
-    }
-    if (hasBooleanColumn) {
-      throw new IllegalArgumentException(
-          "line %d has a boolean above booleans, so it could be data: %s; use --no-header, or, if it is the header, create the table first"
-              .formatted(row.line(), names));
-    }
-  }
-
-  private List<String> listSampledValues(int columnIndex) {
+  List<String> listSampledValues(int columnIndex) {
     return followingRows.stream()
         .flatMap(other -> other.getNames().stream().skip(columnIndex).limit(1))
         .filter(value -> !value.isEmpty())

@@ -23,6 +23,7 @@ record ColumnConverter(
     DumpedViews views,
     DumpedSequences sequences,
     DumpedObjects objects,
+DumpedCollation defaultCollation,
     DumpReport report) {
   private static final Pattern CAST_LITERAL =
       compilePattern(
@@ -37,6 +38,8 @@ record ColumnConverter(
       convertToText(table, column, "the type " + column.type());
     } else if (!isUnicode && !TypeMapping.isSupportedCollation(collation)) {
       convertToText(table, column, "COLLATE " + collation);
+    } else if (collation == null && hasText(storedType.get())) {
+      defaultCollation.addColumn(label);
     }
     String constraints =
         (isUnicode ? " COLLATE " + collation : "") + (column.isNullable() ? "" : " NOT NULL");
@@ -57,6 +60,10 @@ record ColumnConverter(
       }
     }
     return new TableColumn(column.name(), storedType.orElse("text"), constraints);
+  }
+
+  private boolean hasText(String type) throws SQLException {
+    return type.matches("jsonb?(\\[])?") || isValid("NULL::" + type + " COLLATE \"C\" WHERE false");
   }
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */

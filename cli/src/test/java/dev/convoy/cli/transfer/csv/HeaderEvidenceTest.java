@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import picocli.CommandLine;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BooleanHeaderTest {
+class HeaderEvidenceTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
@@ -21,9 +23,14 @@ class BooleanHeaderTest {
         "x,true\ny,false\n",
         "x;FALSE\ny;\n\nz;TRUE\n",
         "true\nfalse\n",
-        "x,true,false\ny,true,false\n"
+        "x,true,false\ny,true,false\n",
+"Hamburg,DE\nLyon,FR\n", "Hamburg,DE\n", "Hamburg\nLyon\nRome\n", "Kansas City;US\nLyon;FR\nRome;IT\n",
+"alice,admin\nbob,user\nCarol,user\nDan,user\n", "ann@example.com,Ann\nbob@example.com,Bob\n",
+"Hamburg,2026-01-05T10:00:00Z\nLyon,2026-01-06T10:00:00Z\n", "Hamburg,5 Jan 2026\nLyon,6 Jan 2026\n",
+"Hamburg,12a\nLyon,12\nRome,7\n", "Hamburg,n/a\nLyon,12\nRome,7\n", "Hamburg,A1\nLyon,12\nRome,B3\n",
+"Hamburg,unknown\nLyon,FR\nRome,IT\n", "title,Titel\nsave,Speichern\nname,Name\n"
       })
-  void refusesABooleanAboveBooleans(String content) {
+  void refusesAFirstRowThatCouldBeData(String content) {
     assertThatThrownBy(() -> readColumnNames(content)).hasMessageContaining("--no-header");
   }
 
@@ -35,11 +42,22 @@ class BooleanHeaderTest {
         "label,true\na,\n",
         "predicted,true\ntrue,false\n",
         "label,true,false\na,3,4\n",
-        "label,active\na,true\n"
+        "label,active\na,true\n",
+"city,country\nHamburg,DE\n", "name,hobby\nAnn,chess\n", "carrier_id,remark\nab,late\n", "name\nAnn\n",
+"stadt,land\nHamburg,DE\nLyon,FR\nRom,IT\n", "ort,plz\nDresden,01067\n", "q1,q2\n5,6\n",
+"kunde,adresse\nann,ann@example.com\nbob,bob@example.com\n", "stadt,land\nhamburg,DE\nlyon,FR\n"
       })
   void acceptsAHeader(String content) throws IOException {
     assertThat(readColumnNames(content))
         .containsExactly(content.lines().findFirst().orElseThrow().split(",", -1));
+  }
+
+  @Test
+  void acceptsADeclaredHeader() throws IOException {
+    Path file = Files.writeString(directory.resolve("pets.csv"), "Tier,Farbe\nHund,Braun\n");
+    CsvOptions options = CommandLine.populateCommand(new CsvOptions(), "--header");
+    assertThat(new CsvFile(file, options, new ValueOptions()).readColumnNames())
+        .containsExactly("tier", "farbe");
   }
 
   private List<String> readColumnNames(String content) throws IOException {
