@@ -1,14 +1,14 @@
 package dev.convoy.cli;
 
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import dev.convoy.cli.transfer.backup.DurationParser;
 import dev.convoy.cli.transfer.backup.RepositoryOptions;
 import dev.convoy.cli.transfer.client.ProgressBar;
 import dev.convoy.repository.Repository;
 import dev.convoy.repository.RepositoryPruner;
 import dev.convoy.repository.RepositoryVerifier;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +106,10 @@ final class RepositoryCommand {
             ? ChronoUnit.FOREVER.getDuration()
             : DurationParser.parseDuration("--keep", retention);
     try (Repository repository = Repository.open(options.getLocation())) {
-      System.out.println(new RepositoryPruner(repository).pruneBackups(Instant.now(), duration, true).formatText());
+      System.out.println(
+          new RepositoryPruner(repository)
+              .pruneBackups(Instant.now(), duration, true)
+              .formatText());
     }
   }
 

@@ -212,7 +212,7 @@ class ImportFidelityTest {
 
   @Test
   void loadsTwoWordsThatResembleTheHeader() throws Exception {
-    importFiles(List.of("from,to\nTo,From\n")).getCheckedOutput();
+    importFiles(List.of("from,to\nTo,From\n"), "--header").getCheckedOutput();
     assertThat(client.queryRows("TABLE fidelity")).containsExactly("To|From");
   }
 

@@ -3,8 +3,6 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -17,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the import of a dump leaves out does not change the meaning of what it keeps. */
 final class ImportedMeaningTest {
@@ -139,17 +139,21 @@ final class ImportedMeaningTest {
   @ParameterizedTest
   @ValueSource(strings = {"text", "character varying(5)[]", "kept.label", "jsonb"})
   void refusesTextOfAnUnknownCollation(String type) throws Exception {
-    String dump = "CREATE SCHEMA kept;\nCREATE DOMAIN kept.label AS text;\nCREATE TABLE kept.cities (\n    name %s\n);\n";
+    String dump =
+        "CREATE SCHEMA kept;\nCREATE DOMAIN kept.label AS text;\nCREATE TABLE kept.cities (\n    name %s\n);\n";
     CommandResult refusal = importRawDump(dump.formatted(type));
     assertThat(refusal.exitStatus()).isEqualTo(1);
     assertThat(refusal.output()).contains("cities.name", "--create", "--byte-order-text");
-    assertThat(client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept'")).isEmpty();
+    assertThat(client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept'"))
+        .isEmpty();
     importRawDump(dump.formatted(type), "--byte-order-text").getCheckedOutput();
   }
 
   @Test
   void needsNoDefaultCollationForOtherColumns() throws Exception {
-    importRawDump("CREATE TABLE kept.cities (\n    id integer,\n    name text COLLATE pg_catalog.\"C\"\n);\n").getCheckedOutput();
+    importRawDump(
+            "CREATE TABLE kept.cities (\n    id integer,\n    name text COLLATE pg_catalog.\"C\"\n);\n")
+        .getCheckedOutput();
   }
 
   @Test

@@ -176,7 +176,8 @@ class TransferTest {
     runCommand(
             cluster,
             "import",
-            "src/test/resources/clients/dump_inserts.sql", "--byte-order-text",
+            "src/test/resources/clients/dump_inserts.sql",
+            "--byte-order-text",
             "--omit-generated-columns",
             "--text=*")
         .getCheckedOutput();
@@ -263,7 +264,8 @@ class TransferTest {
         runCommand(
                 cluster,
                 "import",
-                "src/test/resources/clients/dump.sql", "--byte-order-text",
+                "src/test/resources/clients/dump.sql",
+                "--byte-order-text",
                 "--replicate=Import Notes")
             .getCheckedOutput(3);
     assertThat(output)

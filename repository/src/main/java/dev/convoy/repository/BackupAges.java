@@ -18,7 +18,9 @@ final class BackupAges {
 
   private BackupAges() {}
 
-  /** Returns the age of each backup in milliseconds. {@code times} is in the order of the numbers. */
+  /**
+   * Returns the age of each backup in milliseconds. {@code times} is in the order of the numbers.
+   */
   static long[] measureAges(long[] times, long nowMillis) {
     long[] pauses = new long[times.length];
     long laterTime = nowMillis;
@@ -30,7 +32,8 @@ final class BackupAges {
     }
     long[] sorted = Arrays.stream(pauses).sorted().toArray();
     long usualPause =
-        Math.max(1, sorted.length > MAX_JUMP_COUNT ? sorted[sorted.length - 1 - MAX_JUMP_COUNT] : 0);
+        Math.max(
+            1, sorted.length > MAX_JUMP_COUNT ? sorted[sorted.length - 1 - MAX_JUMP_COUNT] : 0);
     long maxPause = Math.max(MAX_TRUSTED_MILLIS, MAX_PAUSE_FACTOR * usualPause);
     long[] ages = new long[times.length];
     long age = 0;

@@ -1,16 +1,16 @@
 package dev.convoy.repository;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.time.Duration;
 import dev.convoy.repository.store.ObjectStore;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Deletes the oldest backups, and the objects that no other backup needs. It may run beside backups
@@ -33,7 +33,10 @@ public final class RepositoryPruner {
   public record Result(long backupCount, long byteCount, long deferredCount) {
     public String formatText() {
       return "Pruning has deleted %d backups and %d bytes.".formatted(backupCount, byteCount)
-          + (deferredCount <= 0 ? "" : " It keeps %d older backups, because an unusually long pause after them may be an error of a clock; a shorter --keep deletes them.".formatted(deferredCount));
+          + (deferredCount <= 0
+              ? ""
+              : " It keeps %d older backups, because an unusually long pause after them may be an error of a clock; a shorter --keep deletes them."
+                  .formatted(deferredCount));
     }
   }
 
@@ -58,14 +61,22 @@ public final class RepositoryPruner {
       return new Result(0, 0, 0);
     }
     long nowMillis = now.toEpochMilli();
-    List<ListedBackup> backups = readIntactBackups(numbers.subList(0, numbers.size() > MAX_FULLY_READ_COUNT ? OLDEST_COUNT : 0));
+    List<ListedBackup> backups =
+        readIntactBackups(
+            numbers.subList(0, numbers.size() > MAX_FULLY_READ_COUNT ? OLDEST_COUNT : 0));
     long[] ages = measureClockAges(backups, nowMillis);
-    if (backups.size() < OLDEST_COUNT || isExpired(ages[OLDEST_COUNT - 1], retention) || Arrays.stream(ages).anyMatch(age -> age < 0)) {
+    if (backups.size() < OLDEST_COUNT
+        || isExpired(ages[OLDEST_COUNT - 1], retention)
+        || Arrays.stream(ages).anyMatch(age -> age < 0)) {
       backups = readIntactBackups(numbers);
-      ages = BackupAges.measureAges(backups.stream().mapToLong(ListedBackup::timeMillis).toArray(), nowMillis);
+      ages =
+          BackupAges.measureAges(
+              backups.stream().mapToLong(ListedBackup::timeMillis).toArray(), nowMillis);
     }
     int expiredCount = countExpiredBackups(backups, ages, retention);
-    int deferredCount = countExpiredBackups(backups, measureClockAges(backups, nowMillis), retention) - expiredCount;
+    int deferredCount =
+        countExpiredBackups(backups, measureClockAges(backups, nowMillis), retention)
+            - expiredCount;
     long firstNumber = numbers.get(expiredCount);
     // A backup without a descriptor stays until a later one expires, since it may still be
     // recovered.
@@ -84,13 +95,18 @@ public final class RepositoryPruner {
         deleteUnusedObjects(
             isExhaustive
                 ? numbers.subList(expiredCount, numbers.size())
-                : List.of(firstNumber, numbers.getLast())), deferredCount);
+                : List.of(firstNumber, numbers.getLast())),
+        deferredCount);
   }
 
   private List<ListedBackup> readIntactBackups(List<Long> numbers) {
-    return IntStream.range(0, numbers.size()).boxed()
-        .flatMap(index -> Repository.readIfIntact(() -> repository.readBackup(numbers.get(index)))
-             .map(backup -> new ListedBackup(index, backup.timeMillis())).stream())
+    return IntStream.range(0, numbers.size())
+        .boxed()
+        .flatMap(
+            index ->
+                Repository.readIfIntact(() -> repository.readBackup(numbers.get(index)))
+                    .map(backup -> new ListedBackup(index, backup.timeMillis()))
+                    .stream())
         .toList();
   }
 
@@ -98,8 +114,12 @@ public final class RepositoryPruner {
     return backups.stream().mapToLong(backup -> nowMillis - backup.timeMillis()).toArray();
   }
 
-  /** Returns the index of the first backup to keep. A corrupt one expires with the previous intact one. */
-  private static int countExpiredBackups(List<ListedBackup> backups, long[] ages, Duration retention) {
+  /**
+   * Returns the index of the first backup to keep. A corrupt one expires with the previous intact
+   * one.
+   */
+  private static int countExpiredBackups(
+      List<ListedBackup> backups, long[] ages, Duration retention) {
     int position = 0;
     while (position < backups.size() && isExpired(ages[position], retention)) {
       position++;

@@ -3,9 +3,6 @@ package dev.convoy.repository;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.collect.Maps;
 import dev.convoy.repository.ShardWriter.FileIdentity;
 import dev.convoy.repository.store.ObjectStore;
@@ -14,6 +11,7 @@ import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +26,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepositoryTest {
   private static final int SEGMENT_BYTES = 1000;
@@ -187,7 +187,9 @@ class RepositoryTest {
         var _ =
             new RepositoryPruner(unreliable)
                 .pruneBackups(
-                    Instant.ofEpochMilli(timeMillis + 1 - random.nextInt(4)), Duration.ZERO, random.nextBoolean());
+                    Instant.ofEpochMilli(timeMillis + 1 - random.nextInt(4)),
+                    Duration.ZERO,
+                    random.nextBoolean());
       } else {
         var _ = takeBackup(unreliable, random.ints(6, 0, 10).distinct());
       }
@@ -252,7 +254,9 @@ class RepositoryTest {
     assertThat(objects.keySet()).filteredOn(key -> key.endsWith(".pack")).hasSize(1);
     assertThatThrownBy(() -> repository.findBackup(Instant.ofEpochMilli(2)))
         .hasMessageContaining("no backup at or before");
-    var _ = new RepositoryPruner(repository).pruneBackups(Instant.ofEpochMilli(5), Duration.ZERO, false);
+    var _ =
+        new RepositoryPruner(repository)
+            .pruneBackups(Instant.ofEpochMilli(5), Duration.ZERO, false);
     assertThat(repository.listBackups().numbers()).containsExactly(4L);
     assertLatestIsRestorable();
   }

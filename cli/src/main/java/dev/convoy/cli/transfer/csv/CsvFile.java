@@ -37,7 +37,9 @@ public final class CsvFile implements TableFile {
   private boolean namesNewTable;
 
   public CsvFile(Path path, CsvOptions options, ValueOptions valueOptions) {
-if (options.hasHeader && options.hasNoHeader) { throw new IllegalArgumentException("--header contradicts --no-header"); }
+    if (options.hasHeader && options.hasNoHeader) {
+      throw new IllegalArgumentException("--header contradicts --no-header");
+    }
     this.path = path;
     this.options = options;
     this.valueOptions = valueOptions;
@@ -77,9 +79,6 @@ if (options.hasHeader && options.hasNoHeader) { throw new IllegalArgumentExcepti
               + found.row().getNames()
               + "; give every column a name, or use --skip-lines or --no-header");
     }
-    if (!options.hasHeader) {
-HeaderEvidence.requireEvidentHeader(found);
-}
     return names;
   }
 
@@ -178,6 +177,9 @@ HeaderEvidence.requireEvidentHeader(found);
       requireNonNull(header).checkPrecedingRows(CsvHeader.Evidence.NONE);
     }
     writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream(), columns), input -> input);
+    if (namesNewTable && !options.hasNoHeader && !options.hasHeader) {
+      HeaderEvidence.requireEvidentHeader(requireNonNull(header));
+    }
   }
 
   @Override

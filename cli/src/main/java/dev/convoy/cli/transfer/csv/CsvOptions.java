@@ -33,7 +33,9 @@ public final class CsvOptions {
       description = "The unquoted text that stands for NULL, besides an empty field.")
   String nullText = "";
 
-  @Option(names = "--header", description = "The file has a header, even if it looks like a row of data.")
+  @Option(
+      names = "--header",
+      description = "The file has a header, even if it looks like a row of data.")
   boolean hasHeader;
 
   @Option(

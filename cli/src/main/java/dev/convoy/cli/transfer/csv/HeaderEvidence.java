@@ -15,7 +15,7 @@ final class HeaderEvidence {
           "(.+_)?(id|name|code|date|description|email|label|notes?|number|status)"
               + "|(first|last|sur|user|file)name|e_mail|(col|column|field)_?\\d+"
               + "|address|amount|author|category|city|comments?|country|currency|destination|key|language"
-              + "|message|origin|phone|price|quantity|region|sku|street|title|type|url|uuid|value|zip");
+              + "|from|message|origin|phone|price|quantity|region|sku|street|title|type|url|uuid|value|zip");
 
   private static final Pattern MISSING_VALUE = Pattern.compile("n_?a|nan|nil|none|null|unknown");
   private static final Pattern LOWER_CASE_NAME = Pattern.compile("\\p{Ll}[\\p{Ll}\\d_ ]*");
@@ -58,7 +58,6 @@ final class HeaderEvidence {
         && !columns.stream()
             .allMatch(
                 column -> column.isOnlyNameWithout(LOWER_CASE_NAME.asMatchPredicate().negate()))) {
-      header.checkPrecedingRows(CsvHeader.Evidence.NONE);
       throw new IllegalArgumentException(
           "line %d could be the header or a row of data: %s; use --header or --no-header"
               .formatted(header.row().line(), names));

@@ -135,7 +135,8 @@ public final class DumpImporter {
     this.options = options;
     objects = new DumpedObjects(client);
     views = new DumpedViews(namespaces, objects, policies);
-    converter = new ColumnConverter(client, textColumnNames, views, sequences, objects, collation, report);
+    converter =
+        new ColumnConverter(client, textColumnNames, views, sequences, objects, collation, report);
     this.path = path;
     this.client = client;
   }

@@ -14,7 +14,7 @@ final class DumpedCollation {
           " (?<option>LOCALE|LC_COLLATE|LC_CTYPE|ICU_LOCALE|BUILTIN_LOCALE) = '(?<name>[^']*+)'");
 
   private final List<String> locales = new ArrayList<>();
-private final List<String> columnLabels = new ArrayList<>();
+  private final List<String> columnLabels = new ArrayList<>();
 
   /** Records the locales if {@code sql} is CREATE DATABASE. */
   void collectStatement(String sql) {
