@@ -7,7 +7,6 @@ import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
