@@ -6,9 +6,11 @@ Known in release 0.3.0, N15.
 
 **Cause.** `CREATE DATABASE` was not read.
 
-**Fix.** Another default than `C` is refused without `--byte-order-text`, [also `C.utf8`](unicode_default_of_a_dump_archive-1.md). A dump without `--create` does not name its collation, so it is refused too if it creates a column of text or JSON without a collation of its own.
-Refusing only where the stored values sort differently would not do: `name > 'M'` differs for any value.
+**Fix.** Another default than `C` is refused without `--byte-order-text`, [also `C.utf8`](unicode_default_of_a_dump_archive-1.md). A dump without `--create` does not name its collation, so it still gets only a message. That part is open.
 
-**Test.** `ImportedMeaningTest.refusesALinguisticDefaultCollation` and `refusesTextOfAnUnknownCollation`. The other tests, and the reproductions, that import such a dump now pass the option.
+**Tried and undone.** Refusing such a dump if it has a column of text. With PostgreSQL 15, a database with `C` and one with `en-US`, whose `min(name)` differs, gave the same plain dump, apart from the random key of `\restrict`.
+So any rule that refuses the one refuses the other, whose import is documented and right.
 
-**Cost.** Scripts need `pg_dump --create` or `--byte-order-text`.
+**Test.** `ImportedMeaningTest.refusesALinguisticDefaultCollation`. `KnownTransferIssueTest.refusesTextOfAnUnknownCollation` shows the open part.
+
+**Cost.** None.

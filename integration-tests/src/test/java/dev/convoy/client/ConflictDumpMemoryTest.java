@@ -35,9 +35,7 @@ final class ConflictDumpMemoryTest {
     }
     try (TestCluster cluster = new TestCluster(1, 16, "--memory", "512m");
         SqlClient client = cluster.connectAs(1, "convoy")) {
-      assertThat(
-              TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump)
-                  .getCheckedOutput())
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
           .contains(ROW_COUNT + " rows loaded");
       assertThat(client.queryValue("SELECT count(*), count(DISTINCT id) FROM loads"))
           .isEqualTo(ROW_COUNT + "|" + ROW_COUNT);

@@ -255,9 +255,7 @@ final class ConstraintTest {
       List<String> expected = postgres.queryRows(CONTENTS);
       TransferCommands.dumpReferenceServer(dump, "--schema=yard", dumpOption);
       postgres.execute("DROP SCHEMA yard CASCADE");
-      assertThat(
-              TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump)
-                  .getCheckedOutput())
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
           .containsOnlyOnce("left out");
       assertSequencesContinue();
       assertCopied(expected);

@@ -143,8 +143,7 @@ class DumpImportTest {
                   "public.dumped",
                   "id bigint DEFAULT (SELECT count(*) FROM generate_series(1, 1000000000000) n WHERE n % 7 = 8)"));
       CommandResult result =
-          TransferCommands.runCommand(
-              cluster, "import", file, "--byte-order-text", "--user=dumped_loader");
+          TransferCommands.runCommand(cluster, "import", file, "--user=dumped_loader");
       assertThat(result.output()).contains("statement timeout").doesNotContain("left out");
       client.assertFails("42P01", "TABLE dumped");
     } finally {
@@ -359,7 +358,6 @@ class DumpImportTest {
         "import",
         "--jobs=1",
         "--text=*",
-        "--byte-order-text",
         Files.writeString(directory.resolve("dump.sql"), dump));
   }
 }

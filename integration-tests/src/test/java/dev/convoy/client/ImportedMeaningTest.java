@@ -15,8 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the import of a dump leaves out does not change the meaning of what it keeps. */
 final class ImportedMeaningTest {
@@ -136,26 +134,6 @@ final class ImportedMeaningTest {
     importDump(dump, "--byte-order-text").getCheckedOutput();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"text", "character varying(5)[]", "kept.label", "jsonb"})
-  void refusesTextOfAnUnknownCollation(String type) throws Exception {
-    String dump =
-        "CREATE SCHEMA kept;\nCREATE DOMAIN kept.label AS text;\nCREATE TABLE kept.cities (\n    name %s\n);\n";
-    CommandResult refusal = importRawDump(dump.formatted(type));
-    assertThat(refusal.exitStatus()).isEqualTo(1);
-    assertThat(refusal.output()).contains("cities.name", "--create", "--byte-order-text");
-    assertThat(client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept'"))
-        .isEmpty();
-    importRawDump(dump.formatted(type), "--byte-order-text").getCheckedOutput();
-  }
-
-  @Test
-  void needsNoDefaultCollationForOtherColumns() throws Exception {
-    importRawDump(
-            "CREATE TABLE kept.cities (\n    id integer,\n    name text COLLATE pg_catalog.\"C\"\n);\n")
-        .getCheckedOutput();
-  }
-
   @Test
   void comparesAllTextAlikeAfterADefaultOfUnicode() throws Exception {
     String dump = "CREATE DATABASE shop WITH LOCALE = 'C.UTF-8';\n" + TABLE;
@@ -186,10 +164,6 @@ final class ImportedMeaningTest {
   }
 
   private CommandResult importDump(String dump, String... options) throws IOException {
-    return importRawDump("CREATE DATABASE shop WITH LOCALE = 'C';\n" + dump, options);
-  }
-
-  private CommandResult importRawDump(String dump, String... options) throws IOException {
     Path file = Files.writeString(directory.resolve("dump.sql"), dump);
     return runCommand(
         cluster, Stream.concat(Stream.of("import", file), Stream.of(options)).toArray());

@@ -7,6 +7,7 @@ import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
@@ -38,6 +39,16 @@ final class KnownTransferIssueTest {
   @AfterEach
   void clearCluster() throws SQLException {
     TransferCommands.clearCluster(client);
+  }
+
+  @Test
+  void refusesTextOfAnUnknownCollation() throws Exception {
+    Path dump =
+        Files.writeString(
+            directory.resolve("dump.sql"), "CREATE TABLE public.cities (\n    name text\n);\n");
+    CommandResult result = runCommand(cluster, "import", dump);
+    KnownIssues.expectFailure(
+        "N15", () -> assertThat(result.output()).contains("--byte-order-text"));
   }
 
   @Test

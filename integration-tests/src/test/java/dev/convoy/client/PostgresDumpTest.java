@@ -170,9 +170,7 @@ class PostgresDumpTest {
     assertThat(process.errorReader().readAllAsString()).isEmpty();
     assertThat(process.waitFor()).isZero();
     return TransferCommands.runCommand(
-        cluster,
-        Stream.concat(Stream.of("import", "--byte-order-text", dump), Stream.of(importOptions))
-            .toArray());
+        cluster, Stream.concat(Stream.of("import", dump), Stream.of(importOptions)).toArray());
   }
 
   @ParameterizedTest

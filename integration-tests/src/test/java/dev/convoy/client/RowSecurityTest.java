@@ -210,11 +210,11 @@ final class RowSecurityTest {
       postgres.execute("DROP SCHEMA shop CASCADE; DROP ROLE portal");
     }
     administrator.execute("DROP SCHEMA shop CASCADE; GRANT pg_read_all_data TO portal");
-    TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump).getCheckedOutput();
+    TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput();
     assertCopied();
 
     TransferCommands.clearCluster(administrator);
-    assertThat(TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump).output())
+    assertThat(TransferCommands.runCommand(cluster, "import", dump).output())
         .contains("hides all of its rows");
     assertThat(
             administrator.queryValue(

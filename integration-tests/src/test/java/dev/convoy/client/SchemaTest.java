@@ -178,7 +178,7 @@ final class SchemaTest {
       TransferCommands.dumpReferenceServer(
           dump, "--schema=depot", "--schema=\"Depot.Mart\"", dumpOption);
       postgres.execute(DROP_SCHEMAS);
-      TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump).getCheckedOutput();
+      TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput();
       assertThat(administrator.queryRows(CONTENTS)).isEqualTo(expected);
     }
   }

@@ -26,9 +26,7 @@ final class StagedDumpTest {
         writeDump("CREATE TABLE public.notes (\n    id integer,\n    note text\n);\n", "", "");
     try (TestCluster cluster = new TestCluster(1, 192, "--memory", "512m");
         SqlClient client = cluster.connectAs(1, "convoy")) {
-      assertThat(
-              TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump)
-                  .getCheckedOutput())
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
           .contains(ROW_COUNT + " rows loaded")
           .doesNotContain("ANALYZE failed");
       assertThat(client.queryValue("SELECT count(*), count(DISTINCT id) FROM notes"))
@@ -52,9 +50,7 @@ final class StagedDumpTest {
           ALTER TABLE notes ADD loaded_at timestamptz DEFAULT now();
           ALTER TABLE notes ADD is_imported boolean;
           ALTER TABLE notes ALTER is_imported SET DEFAULT current_user IN ('convoy', 'etl')""");
-      assertThat(
-              TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump)
-                  .getCheckedOutput())
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
           .contains((ROW_COUNT - 1) + " rows loaded");
       assertThat(
               client.queryRows(
@@ -77,17 +73,13 @@ final class StagedDumpTest {
           CREATE TABLE parcels (id integer PRIMARY KEY);
           CREATE TABLE notes (id integer REFERENCES parcels NOT ENFORCED, note text);
           INSERT INTO notes SELECT generate_series(0, 99), 'stored'""");
-      assertThat(
-              TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump)
-                  .getCheckedOutput())
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
           .contains(ROW_COUNT + " rows loaded");
       client.execute(
           """
           DROP TABLE notes; CREATE TABLE notes (id integer UNIQUE, note text, number serial PRIMARY KEY);
           INSERT INTO notes SELECT generate_series(0, 99), 'stored'""");
-      assertThat(
-              TransferCommands.runCommand(cluster, "import", "--byte-order-text", dump)
-                  .getCheckedOutput())
+      assertThat(TransferCommands.runCommand(cluster, "import", dump).getCheckedOutput())
           .contains((ROW_COUNT - 100) + " rows loaded");
     }
   }
@@ -109,8 +101,7 @@ final class StagedDumpTest {
       client.execute(
           "CREATE TABLE loads (id integer PRIMARY KEY, weight integer, note text); CREATE USER loader; GRANT INSERT ON loads TO loader");
       assertThat(
-              TransferCommands.runCommand(
-                      cluster, "import", "--byte-order-text", dump, "--user", "loader")
+              TransferCommands.runCommand(cluster, "import", dump, "--user", "loader")
                   .getCheckedOutput())
           .contains(rowCount + " rows loaded");
       assertThat(client.queryValue("SELECT count(*) FROM loads")).isEqualTo("" + rowCount);

@@ -114,7 +114,7 @@ final class TransferLimitTest {
             "INSERT INTO public.notes VALUES (%d, '%s')%s;\n".formatted(id, note, conflictClause));
       }
     }
-    return runCommand(cluster, "import", "--byte-order-text", dump);
+    return runCommand(cluster, "import", dump);
   }
 
   /** The connection ends while the tables are divided, or after the last part. */

@@ -177,7 +177,6 @@ class TransferTest {
             cluster,
             "import",
             "src/test/resources/clients/dump_inserts.sql",
-            "--byte-order-text",
             "--omit-generated-columns",
             "--text=*")
         .getCheckedOutput();
@@ -265,7 +264,6 @@ class TransferTest {
                 cluster,
                 "import",
                 "src/test/resources/clients/dump.sql",
-                "--byte-order-text",
                 "--replicate=Import Notes")
             .getCheckedOutput(3);
     assertThat(output)

@@ -23,14 +23,10 @@ record ColumnConverter(
     DumpedViews views,
     DumpedSequences sequences,
     DumpedObjects objects,
-    DumpedCollation defaultCollation,
     DumpReport report) {
   private static final Pattern CAST_LITERAL =
       compilePattern(
           "((?:'[^']*+')++|NULL)(?:::" + DumpSyntax.QUALIFIED_NAME + "[a-z ]*(?:\\[])?)?");
-
-  private static final Pattern TEXT_TYPE =
-      Pattern.compile("(text|character|varchar|bpchar|jsonb?)\\b.*");
 
   TableColumn convertColumn(String table, DumpedTable.Column column) throws SQLException {
     String label = table + "." + column.name();
@@ -41,8 +37,6 @@ record ColumnConverter(
       convertToText(table, column, "the type " + column.type());
     } else if (!isUnicode && !TypeMapping.isSupportedCollation(collation)) {
       convertToText(table, column, "COLLATE " + collation);
-    } else if (collation == null && hasText(storedType.get())) {
-      defaultCollation.addColumn(label);
     }
     String constraints =
         (isUnicode ? " COLLATE " + collation : "") + (column.isNullable() ? "" : " NOT NULL");
@@ -63,20 +57,6 @@ record ColumnConverter(
       }
     }
     return new TableColumn(column.name(), storedType.orElse("text"), constraints);
-  }
-
-  private boolean hasText(String type) throws SQLException {
-    if (!type.contains(".")) {
-      return TEXT_TYPE.matcher(type).matches();
-    }
-    // A type with a schema may be a domain.
-    for (String probe :
-        List.of("pg_catalog.upper(%s)", "pg_catalog.upper(%s[1])", "%s ->> 0", "%s[1] ->> 0")) {
-      if (isValid(probe.formatted("(NULL::" + type + ")") + " WHERE false")) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */

@@ -135,8 +135,7 @@ public final class DumpImporter {
     this.options = options;
     objects = new DumpedObjects(client);
     views = new DumpedViews(namespaces, objects, policies);
-    converter =
-        new ColumnConverter(client, textColumnNames, views, sequences, objects, collation, report);
+    converter = new ColumnConverter(client, textColumnNames, views, sequences, objects, report);
     this.path = path;
     this.client = client;
   }
@@ -217,6 +216,12 @@ public final class DumpImporter {
     }
     policies.createPolicies(client, tables.keySet(), views, objects, report);
     runOptionalStatements(finalStatements);
+    if (!options.acceptsByteOrderText
+        && !collation.isKept()
+        && tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
+      System.out.println(
+          "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was. To have that checked, use pg_dump --create.");
+    }
     return !report.printWriteDifferences();
   }
 

@@ -14,7 +14,6 @@ final class DumpedCollation {
           " (?<option>LOCALE|LC_COLLATE|LC_CTYPE|ICU_LOCALE|BUILTIN_LOCALE) = '(?<name>[^']*+)'");
 
   private final List<String> locales = new ArrayList<>();
-  private final List<String> columnLabels = new ArrayList<>();
 
   /** Records the locales if {@code sql} is CREATE DATABASE. */
   void collectStatement(String sql) {
@@ -37,17 +36,12 @@ final class DumpedCollation {
     return option.group("option").endsWith("_LOCALE");
   }
 
-  /** Records a new column whose values, or the text in them, have the default collation. */
-  void addColumn(String label) {
-    columnLabels.add(label);
+  /** Returns whether the dump shows that its text compares as it does in the cluster. */
+  boolean isKept() {
+    return !locales.isEmpty() && listUnsupportedLocales().isEmpty();
   }
 
   void refuseUnsupportedLocales(DumpReport report) {
-    if (locales.isEmpty() && !columnLabels.isEmpty()) {
-      report.addRefusal(
-          "%s has the default collation of the database, which the dump does not name; write the dump with pg_dump --create, or, to compare and sort its text by bytes, use --byte-order-text"
-              .formatted(columnLabels.getFirst()));
-    }
     listUnsupportedLocales()
         .forEach(
             locale ->
