@@ -6,8 +6,8 @@ Found by independent test, stress-5.
 
 **Cause.** Only the parser limited the depth, to 1,000.
 
-**Fix.** `jsonb_set`, `jsonb_insert` and `||` share the limit of the parser, and raise 54001. The limit is now 10,000, so that the backups of such tables restore. A stored document beyond it stays readable, but its text is no valid input.
+**Fix.** `jsonb_set`, `jsonb_insert` and `||` share the limit of the parser, and raise 54001. The limit is now 10,000, so that the backups of such tables restore. A stored document beyond it stays readable, but its text is no valid input. Only a superuser's `restore` loads it, under `convoy.allow_large_rows`.
 
-**Test.** `ExtremeInputTest.limitsDepthOfNewDocumentsLikeThatOfInput`.
+**Test.** `ExtremeInputTest.limitsDepthOfNewDocumentsLikeThatOfInput` and `IncompleteRestoreTest.restoresADocumentAboveTheDepthLimit`.
 
 **Cost.** An inserted value of over 20 kB is traversed once more. Not measured.

@@ -11,3 +11,8 @@ Found by independent test, backups-3.
 **Test.** `RestorableBackupTest.keepsThePositionOfASequenceThatIsDroppedAfterTheSnapshot`, and `SequenceCountersTest` for the limit.
 
 **Cost.** `SequenceCounter` has an appended component.
+
+## Below cluster version 5
+
+The counter is still removed there. So after reading the positions, a backup checks that the latest catalog has all its sequences, and otherwise takes a new snapshot. After 12 attempts it fails with 40001.
+`UnfinalizedBackupTest.listsNoStartValueForASequenceThatIsDroppedAfterTheSnapshot` shows the check. It costs one more snapshot.

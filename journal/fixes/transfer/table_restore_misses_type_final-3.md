@@ -1,9 +1,13 @@
-# final-3: `restore --table` misses a type in some spellings of a quoted body
+# final-3: `restore --table` missed a type in some spellings of a quoted body
 
-Open. Found by independent test, final-3.
+Found by independent test, final-3.
 
-**Symptom.** It leaves out a check, and exits with 3. Release 0.3.0 fails too.
+**Symptom.** It left out a check, and exited with 3.
 
-**Cause** (read). `DefinitionSelector.containsWord` finds types by a pattern, which lacks forms such as `status E'a'` and `'status'::regtype`.
+**Cause.** A pattern found the types, and lacked forms such as `status E'a'` and `'status'::regtype`.
 
-No fix was tried. `KnownTransferIssueTest.restoresATypeThatABodyNamesBeforeAnEscapeString` shows it.
+**Fix.** `BodyTypeNames` takes them from the parsed body.
+
+**Test.** `RestorableBackupTest.restoresATypeThatAQuotedBodyNames`.
+
+**Cost.** Each selected function is parsed once. Not measured.

@@ -126,6 +126,31 @@ final class ImportedMeaningTest {
   }
 
   @Test
+  void keepsNoPolicyOrFunctionThatReadsOnlyAParent() throws Exception {
+    CommandResult result =
+        importDump(
+            TABLE
+                + """
+        CREATE FUNCTION kept.count_rules() RETURNS bigint LANGUAGE sql AS $$SELECT count(*) FROM ONLY kept.rules$$;
+        CREATE TABLE kept.rules (
+            id integer
+        )
+        PARTITION BY RANGE (id);
+        CREATE TABLE kept.early_rules (
+            id integer
+        );
+        ALTER TABLE ONLY kept.rules ATTACH PARTITION kept.early_rules DEFAULT;
+        CREATE POLICY listed ON kept.bills USING ((id IN ( SELECT rules.id FROM ONLY kept.rules)));
+        ALTER TABLE kept.bills ENABLE ROW LEVEL SECURITY;
+        """);
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(
+            client.queryRows(
+                "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind IN ('function', 'policy')"))
+        .isEmpty();
+  }
+
+  @Test
   void refusesALinguisticDefaultCollation() throws Exception {
     String dump = "CREATE DATABASE shop WITH ENCODING = 'UTF8' LOCALE = 'de_DE.UTF-8';\n" + TABLE;
     CommandResult refusal = importDump(dump);

@@ -101,6 +101,32 @@ final class IncompleteRestoreTest {
     }
   }
 
+  /** The functions of release 0.3.0 could build a document of any depth. */
+  @Test
+  void restoresADocumentAboveTheDepthLimit() throws IOException, SQLException {
+    Files.writeString(
+        directory.resolve("manifest.properties"),
+        """
+        format=4
+        snapshot_version=9
+        part_count=1
+        part.0.name=incomplete
+        part.0.row_count=1
+        statement_count=1
+        statement.0=CREATE TABLE "incomplete" ("id" integer, "tree" jsonb, "trees" jsonb[])
+        statement.0.kind=table
+        statement.0.table=incomplete
+        """);
+    String document = "[".repeat(30_000) + "]".repeat(30_000);
+    writePart("1\t%1$s\t{%1$s}\n".formatted(document));
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    try (SqlClient client = cluster.connectAs(1, "convoy")) {
+      assertThat(client.queryValue("SELECT tree, trees[1] FROM incomplete"))
+          .isEqualTo(document + "|" + document);
+      client.assertFails("54001", "SELECT tree::text::jsonb FROM incomplete");
+    }
+  }
+
   @Test
   void reportsTheOmissionsOfAnInterruptedRestore() throws IOException, SQLException {
     writeManifest("'2026-01-05 10'::timestamp");

@@ -89,21 +89,6 @@ final class KnownTransferIssueTest {
   }
 
   @Test
-  void restoresATypeThatABodyNamesBeforeAnEscapeString() throws Exception {
-    client.execute(
-        """
-        CREATE TYPE phase AS ENUM ('open');
-        CREATE FUNCTION is_open(text) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$SELECT $1 = (phase E'open')::text$$;
-        CREATE TABLE gates (label text CHECK (is_open(label)))""");
-    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
-    client.execute("DROP TABLE gates; DROP FUNCTION is_open; DROP TYPE phase");
-    CommandResult result =
-        runCommand(cluster, "restore", "--directory", directory, "--table=gates");
-    client.execute("DROP TABLE gates; DROP FUNCTION IF EXISTS is_open; DROP TYPE IF EXISTS phase");
-    KnownIssues.expectFailure("final-3", () -> assertThat(result.exitStatus()).isZero());
-  }
-
-  @Test
   void waitsForNoUserOfASharedSequence() throws Exception {
     client.execute("CREATE SEQUENCE ids; CREATE TABLE bills (id bigint DEFAULT nextval('ids'))");
     runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();

@@ -41,7 +41,33 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomImportTest {
   private static final List<String> COLUMNS =
-      List.of("id", "note", "unit_price", "due_on", "seen_at", "zip");
+      List.of(
+          "id",
+          "note",
+          "unit_price",
+          "due_on",
+          "seen_at",
+          "zip",
+          "phase",
+          "details",
+          "raw_details",
+          "token",
+          "opens_at",
+          "fee",
+          "paid_on",
+          "stops");
+
+  /** The columns after {@code zip} have types that import does not infer. */
+  private static final int INFERRED_COLUMN_COUNT = 6;
+
+  private static final String CREATE_TABLE =
+      """
+      CREATE TYPE random_phase AS ENUM ('open', 'NA', ' on, hold', 'on, hold', '', '1,5');
+      CREATE DOMAIN random_amount AS numeric(14, 4); CREATE DOMAIN random_fee AS random_amount NOT NULL;
+      CREATE DOMAIN random_day AS date CHECK (VALUE > '2000-01-01');
+      CREATE TABLE random_import (id integer PRIMARY KEY, note text, unit_price numeric(14, 4), due_on date, seen_at timestamp, zip text,
+        phase random_phase, details jsonb, raw_details json, token bytea, opens_at time, fee random_fee, paid_on random_day, stops random_day[])""";
+
   private static final List<String> NOTE_PIECES =
       List.of("Köln", "x", ",", ", ", ";", "\t", "|", "\"", "\n", "\r\n", " ", "\\", "NA", "note");
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
@@ -59,15 +85,36 @@ class RandomImportTest {
       BigDecimal price,
       @Nullable LocalDate day,
       LocalDateTime time,
-      String zip) {
-    String formatResult() {
-      return "%d|%s|%s|%s|%s|%s"
-          .formatted(id, note, price.setScale(4), day, TIMESTAMP_FORMAT.format(time), zip);
+      String zip,
+      String phase,
+      String token) {
+    String formatDocument() {
+      return "{\"id\": %d, \"tags\": [\"a;b|c\", null, 1.50]}".formatted(id);
+    }
+
+    String formatResult(Mode mode) {
+      String inferred =
+          "%d|%s|%s|%s|%s|%s"
+              .formatted(id, note, price.setScale(4), day, TIMESTAMP_FORMAT.format(time), zip);
+      return inferred
+          + (mode == Mode.NEW_TABLE
+              ? ""
+              : "|%s|%s| %2$s |%s|%s|%s|%s|{%s,NULL}"
+                  .formatted(
+                      phase,
+                      formatDocument(),
+                      token,
+                      DateTimeFormatter.ISO_LOCAL_TIME.format(time),
+                      price.setScale(4),
+                      day,
+                      time.toLocalDate()));
     }
   }
 
   private final TestCluster cluster = TestCluster.getShared();
   private Random random;
+  private Mode mode;
+  private List<String> columns;
   private boolean usesDecimalComma;
   private boolean isDayFirst;
   private String nullText;
@@ -83,7 +130,8 @@ class RandomImportTest {
       throws Exception {
     random = new Random(seed);
     random.nextLong();
-    Mode mode = chooseElement(List.of(Mode.values()));
+    mode = chooseElement(List.of(Mode.values()));
+    columns = mode == Mode.NEW_TABLE ? COLUMNS.subList(0, INFERRED_COLUMN_COUNT) : COLUMNS;
     usesDecimalComma = random.nextBoolean();
     isDayFirst = random.nextBoolean();
     nullText = chooseElement(List.of("", "NA"));
@@ -112,8 +160,7 @@ class RandomImportTest {
 
     try (SqlClient client = new SqlClient(cluster.connect(2))) {
       if (mode != Mode.NEW_TABLE) {
-        client.execute(
-            "CREATE TABLE random_import (id integer PRIMARY KEY, note text, unit_price numeric(14, 4), due_on date, seen_at timestamp, zip text)");
+        client.execute(CREATE_TABLE);
       }
       try {
         CommandResult result = TransferCommands.runCommand(cluster, arguments.toArray());
@@ -126,7 +173,7 @@ class RandomImportTest {
                 assertThat(file.getFileName().toString())
                     .as(description)
                     .doesNotStartWith(faultyIndex + ".");
-                rows.forEach(row -> expectedRows.put(row.id(), row.formatResult()));
+                rows.forEach(row -> expectedRows.put(row.id(), row.formatResult(mode)));
               } else {
                 assertThat(faultyIndex).as(description).isLessThan(fileCount);
                 assertThat(description)
@@ -141,16 +188,21 @@ class RandomImportTest {
             .as(description)
             .containsExactlyElementsOf(expectedRows.values());
       } finally {
-        client.execute("DROP TABLE IF EXISTS random_import");
+        client.execute(
+            "DROP TABLE IF EXISTS random_import; DROP TYPE IF EXISTS random_phase; DROP DOMAIN IF EXISTS random_fee, random_amount, random_day");
       }
     }
   }
 
-  private static List<String> readRows(SqlClient client) throws SQLException {
+  private List<String> readRows(SqlClient client) throws SQLException {
     return client.queryRows("SELECT 1 FROM pg_tables WHERE tablename = 'random_import'").isEmpty()
         ? List.of()
         : client.queryRows(
-            "SELECT id, note, unit_price::numeric(14, 4), due_on::text, seen_at::timestamp::text, zip FROM random_import ORDER BY id");
+            "SELECT id, note, unit_price::numeric(14, 4), due_on::text, seen_at::timestamp::text, zip%s FROM random_import ORDER BY id"
+                .formatted(
+                    mode == Mode.NEW_TABLE
+                        ? ""
+                        : ", phase, details, raw_details, convert_from(token, 'UTF8'), opens_at::text, fee, paid_on::text, stops::text"));
   }
 
   /** Each file has its own precision, and only the last one codes with a leading zero. */
@@ -171,14 +223,16 @@ class RandomImportTest {
               BigDecimal.valueOf(random.nextInt(-9_000_000, 9_000_000), scale),
               random.nextInt(6) == 0 ? null : day,
               day.atStartOfDay().plusSeconds(hasTimes ? random.nextInt(86_400) : 0),
-              (hasLeadingZeros ? "0" : "1") + random.nextInt(1000, 10_000)));
+              (hasLeadingZeros ? "0" : "1") + random.nextInt(1000, 10_000),
+              chooseElement(List.of("open", "NA", " on, hold", "", "1,5")),
+              chooseElement(List.of("", " a ", "1,5", "Köln"))));
     }
     return rows;
   }
 
   private void writeFile(Path file, List<Row> rows, boolean isFaulty) throws IOException {
     String delimiter = chooseElement(List.of(",", ";", "\t", "|"));
-    List<Integer> order = new ArrayList<>(IntStream.range(0, COLUMNS.size()).boxed().toList());
+    List<Integer> order = new ArrayList<>(IntStream.range(0, columns.size()).boxed().toList());
     Collections.shuffle(order, random);
     boolean quotesAll = random.nextInt(4) == 0;
     Function<List<@Nullable String>, String> lineFormatter =
@@ -193,25 +247,42 @@ class RandomImportTest {
     String header =
         lineFormatter.apply(
             random.nextBoolean()
-                ? COLUMNS
-                : COLUMNS.stream()
+                ? columns
+                : columns.stream()
                     .map(name -> name.toUpperCase(Locale.ROOT).replace('_', ' '))
                     .toList());
     if (isFaulty) {
       List<@Nullable String> invalidDay = rowFormatter.apply(rows.getFirst());
       invalidDay.set(0, "999999");
       invalidDay.set(3, "2026-02-30");
+      List<@Nullable String> invalidValue = rowFormatter.apply(rows.getFirst());
+      Map.Entry<String, String> fault =
+          chooseElement(
+              List.of(
+                  Map.entry("phase", "Open"),
+                  Map.entry("details", "{"),
+                  Map.entry("opens_at", "10:00+02"),
+                  Map.entry("fee", usesDecimalComma ? "0,00001" : "0.00001"),
+                  Map.entry("paid_on", "1999-12-31"),
+                  Map.entry("stops", "{2026-01-01 10:00}")));
+      invalidValue.set(0, "999999");
+      invalidValue.set(COLUMNS.indexOf(fault.getKey()), fault.getValue());
       lines.add(
           chooseElement(
-              List.of(header, "1" + delimiter + "x", "\"open", lineFormatter.apply(invalidDay))));
+              List.of(
+                  header,
+                  "1" + delimiter + "x",
+                  "\"open",
+                  lineFormatter.apply(invalidDay),
+                  lineFormatter.apply(mode == Mode.NEW_TABLE ? invalidDay : invalidValue))));
     }
     lines.add(
         random.nextInt(lines.size()),
-        chooseElement(List.of("", " ", delimiter.repeat(COLUMNS.size() - 1))));
+        chooseElement(List.of("", " ", delimiter.repeat(columns.size() - 1))));
     lines.addFirst(header);
     lines.addFirst(
         chooseElement(
-            List.of("", "Price list", "Price list" + delimiter.repeat(COLUMNS.size() - 1))));
+            List.of("", "Price list", "Price list" + delimiter.repeat(columns.size() - 1))));
     Charset charset =
         chooseElement(
             List.of(StandardCharsets.UTF_8, StandardCharsets.UTF_8, StandardCharsets.UTF_16LE));
@@ -250,18 +321,33 @@ class RandomImportTest {
     DateTimeFormatter timeFormat =
         DateTimeFormatter.ofPattern(datePattern + timePattern, Locale.ENGLISH);
     String numberPattern = random.nextBoolean() ? "%%,.%df" : "%%.%df";
-    return row ->
-        Arrays.asList(
-            Integer.toString(row.id()),
-            row.note(),
-            String.format(
-                usesDecimalComma ? Locale.GERMANY : Locale.US,
-                numberPattern.formatted(row.price().scale()),
-                row.price()),
-            row.day() == null ? null : dateFormat.format(row.day()),
-            (row.time().toLocalTime().toSecondOfDay() == 0 ? dateFormat : timeFormat)
-                .format(row.time()),
-            row.zip());
+    DateTimeFormatter timeOfDayFormat =
+        DateTimeFormatter.ofPattern(
+            chooseElement(List.of("HH:mm:ss", "h:mm:ss a")), Locale.ENGLISH);
+    return row -> {
+      String price =
+          String.format(
+              usesDecimalComma ? Locale.GERMANY : Locale.US,
+              numberPattern.formatted(row.price().scale()),
+              row.price());
+      String day = row.day() == null ? null : dateFormat.format(row.day());
+      return Arrays.asList(
+          Integer.toString(row.id()),
+          row.note(),
+          price,
+          day,
+          (row.time().toLocalTime().toSecondOfDay() == 0 ? dateFormat : timeFormat)
+              .format(row.time()),
+          row.zip(),
+          row.phase(),
+          row.formatDocument(),
+          " " + row.formatDocument() + " ",
+          row.token(),
+          timeOfDayFormat.format(row.time()),
+          price,
+          day,
+          "{\"" + dateFormat.format(row.time()) + "\",NULL}");
+    };
   }
 
   private String formatField(@Nullable String value, String delimiter, boolean isQuoteForced) {

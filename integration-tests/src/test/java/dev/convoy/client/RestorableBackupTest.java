@@ -337,6 +337,74 @@ final class RestorableBackupTest {
     assertThat(restored.assertFails("55000", "TABLE ids")).contains("not completely restored");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(phase E'open')::text",
+        "(phase'open')::text",
+        "(PHASE /* 'a */ $x$open$x$)::text",
+        "CAST('open' AS /* ) */ \"phase\" )::text",
+        "(CAST('{open}' AS phase ARRAY))[1]::text",
+        "replace('phase'::regtype::text, 'phase', 'open')",
+        "replace(to_regtype('public.phase[]')::text, 'phase[]', 'open')"
+      })
+  void restoresATypeThatAQuotedBodyNames(String expression) throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE TYPE phase AS ENUM ('open');
+        CREATE FUNCTION is_open(text) RETURNS boolean LANGUAGE sql AS $$SELECT $1 = %s$$;
+        CREATE TABLE gates (label text CHECK (is_open(label)))"""
+            .formatted(expression));
+    restoreBackup(LOGICAL, "--table=gates").getCheckedOutput();
+    assertThat(restored.execute("INSERT INTO gates VALUES ('open')")).isEqualTo(1);
+    restored.assertFails("23514", "INSERT INTO gates VALUES ('closed')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void restoresThePrivilegesOnTheSchemaAndTheIdentityOfATable(String kind) throws SQLException {
+    takeBackup(
+        kind,
+        """
+        CREATE ROLE app; CREATE SCHEMA yard; GRANT USAGE ON SCHEMA yard TO app; COMMENT ON SCHEMA yard IS 'East';
+        CREATE TABLE yard.bills (id integer GENERATED ALWAYS AS IDENTITY); GRANT USAGE ON SEQUENCE yard.bills_id_seq TO app""");
+    restored.execute("CREATE ROLE app");
+    restoreBackup(kind, "--table=yard.bills").getCheckedOutput();
+    assertThat(restored.queryValue("SELECT obj_description('yard'::regnamespace, 'pg_namespace')"))
+        .isEqualTo("East");
+    restored.execute("BEGIN; SET LOCAL ROLE app; SELECT nextval('yard.bills_id_seq'); COMMIT");
+  }
+
+  @Test
+  void sharesAFunctionWhoseTypeHasAnotherId() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE TYPE phase AS ENUM ('open'); CREATE FUNCTION is_open(phase) RETURNS boolean RETURN $1 = 'open';
+        CREATE TABLE bills (phase phase CHECK (is_open(phase))); CREATE TABLE gates (phase phase CHECK (is_open(phase)))""");
+    original.execute("DROP TABLE bills, gates; DROP TYPE phase CASCADE");
+    for (String table : List.of("bills", "gates")) {
+      runCommand(source, "restore", LOGICAL, backup, "--table=" + table).getCheckedOutput();
+    }
+    assertThat(original.execute("INSERT INTO gates VALUES ('open')")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void refusesAMaterializedViewWhoseStarHasOtherColumns(String kind) throws SQLException {
+    takeBackup(
+        kind,
+        """
+        CREATE TABLE bills AS SELECT 100 AS net, 119 AS gross; CREATE MATERIALIZED VIEW copies AS SELECT * FROM bills;
+        CREATE MATERIALIZED VIEW totals AS SELECT count(*), sum(net * gross) FROM bills""");
+    restored.execute("CREATE TABLE bills (gross integer, net integer)");
+    assertThat(restoreBackup(kind, "--table=copies").output())
+        .contains("now [gross, net] instead of [net, gross]");
+    restored.assertFails("42P01", "TABLE copies");
+    restoreBackup(kind, "--table=totals").getCheckedOutput();
+  }
+
   @Test
   void callsTheBuiltInSetvalForALiteralName() throws SQLException {
     original.execute(

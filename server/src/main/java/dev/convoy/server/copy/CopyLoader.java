@@ -8,6 +8,7 @@ import dev.convoy.runtime.QueryPriority;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.format.JsonText;
 import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -37,6 +38,7 @@ public final class CopyLoader {
   private final NodeResources resources;
   private final Consumer<Batch> sink;
   private final Deque<ChunkTask> tasks = new ArrayDeque<>();
+  private boolean allowsDeepDocuments;
   private long lineCount;
   private long rowCount;
 
@@ -58,6 +60,11 @@ public final class CopyLoader {
             copy.ordinals().stream()
                 .map(ordinal -> copy.table().columns().get(ordinal).name())
                 .toList());
+  }
+
+  /** Lifts the depth limit of JSON in the text formats, for a restore. */
+  public void allowDeepDocuments() {
+    allowsDeepDocuments = true;
   }
 
   /**
@@ -99,7 +106,12 @@ public final class CopyLoader {
             new ChunkTask(
                 parser,
                 CompletableFuture.supplyAsync(
-                    () -> loadChunk(parser, query.createTask()), executor)));
+                    () ->
+                        allowsDeepDocuments
+                            ? JsonText.callWithoutDepthLimit(
+                                () -> loadChunk(parser, query.createTask()))
+                            : loadChunk(parser, query.createTask()),
+                    executor)));
         if (parser.getChunk().isLarge()) {
           // The reservation covers one such chunk.
           finishAllTasks();

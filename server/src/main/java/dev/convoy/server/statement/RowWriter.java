@@ -162,6 +162,9 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
                     context.settings().isEnabled(Setting.ALLOW_OUT_OF_RANGE_TIMES)),
             context.node().resources(),
             batch -> insertRows(target, batch));
+    if (context.settings().isEnabled(Setting.ALLOW_LARGE_ROWS)) {
+      loader.allowDeepDocuments();
+    }
     try {
       long rowCount =
           loader.loadRows(

@@ -49,8 +49,7 @@ final class ConvoyTables {
             .addColumn("zone", TEXT, ClusterStatus.ZoneStatus::name)
             .addColumn("node_ids", SqlType.createArray(INTEGER), ClusterStatus.ZoneStatus::nodeIds)
             .addColumn("is_safe_to_stop", BOOLEAN, ClusterStatus.ZoneStatus::isSafeToStop),
-        new VirtualTable<>(
-                SCHEMA, "definitions", context -> new DefinitionLister(context).listDefinitions())
+        new VirtualTable<>(SCHEMA, "definitions", SystemContext::listDefinitionRows)
             .addColumn("creation_order", INTEGER, Definition::creationOrder)
             .addColumn("kind", TEXT, Definition::kind)
             .addColumn("name", TEXT, Definition::name)

@@ -22,6 +22,9 @@ import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -97,16 +100,44 @@ public record SystemContext(
     return snapshot.getContents().find(CatalogMap.COMMENTS, object.relationId()).orElse(Map.of());
   }
 
+  /**
+   * Returns the rows of {@code convoy.definitions}, which a logical backup reads without writing.
+   */
+  List<Definition> listDefinitionRows() {
+    return readsRetainedSnapshot() || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)
+        ? listCommittedDefinitions()
+        : new DefinitionLister(this).listDefinitions();
+  }
+
+  /**
+   * For a snapshot without uncommitted objects. Below cluster version 5 a drop removes the counter
+   * of a sequence, so this raises 40001 if one has followed the snapshot.
+   */
+  private List<Definition> listCommittedDefinitions() {
+    List<Definition> definitions = new DefinitionLister(this).listDefinitions();
+    if (snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      return definitions;
+    }
+    try (Snapshot latest = cluster.acquireSnapshot()) {
+      for (RelationDescriptor object : Securable.listOwnableObjects(snapshot.getCatalog())) {
+        if (object instanceof RelationDescriptor.Sequence
+            && latest.getContents().findRelation(object.relationId()).isEmpty()) {
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the position of sequence \"%s\" is unknown, because it was dropped after the snapshot; use a new snapshot, or finalize the upgrade"
+                  .formatted(object.name()));
+        }
+      }
+    }
+    return definitions;
+  }
+
   public List<BackupCatalog.Definition> listDefinitions() {
-    return new DefinitionLister(this)
-        .listDefinitions().stream()
-            .map(
-                definition ->
-                    new BackupCatalog.Definition(
-                        definition.kind(),
-                        definition.schema(),
-                        definition.name(),
-                        definition.sql()))
-            .toList();
+    return listCommittedDefinitions().stream()
+        .map(
+            definition ->
+                new BackupCatalog.Definition(
+                    definition.kind(), definition.schema(), definition.name(), definition.sql()))
+        .toList();
   }
 }

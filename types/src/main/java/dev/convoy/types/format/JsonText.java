@@ -17,21 +17,14 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON text. */
 public final class JsonText {
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(Jsonb.MAX_DEPTH)
-                  .maxNameLength(Integer.MAX_VALUE)
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .maxStringLength(Integer.MAX_VALUE)
-                  .build())
-          .build();
+  private static final JsonFactory FACTORY = createFactory(Jsonb.MAX_DEPTH);
+  private static final JsonFactory UNLIMITED_FACTORY = createFactory(Integer.MAX_VALUE);
+  private static final ScopedValue<JsonFactory> SCOPED_FACTORY = ScopedValue.newInstance();
 
   /**
    * A member of an object, or an element of an array with a null {@code key}, in its original
@@ -45,6 +38,24 @@ public final class JsonText {
   }
 
   private JsonText() {}
+
+  private static JsonFactory createFactory(int maxDepth) {
+    return JsonFactory.builder()
+        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNestingDepth(maxDepth)
+                .maxNameLength(Integer.MAX_VALUE)
+                .maxNumberLength(Integer.MAX_VALUE)
+                .maxStringLength(Integer.MAX_VALUE)
+                .build())
+        .build();
+  }
+
+  /** Lets {@code action} read documents of any depth, as release 0.3.0 could store them. */
+  public static <T> T callWithoutDepthLimit(Supplier<T> action) {
+    return ScopedValue.where(SCOPED_FACTORY, UNLIMITED_FACTORY).call(action::get);
+  }
 
   /** Returns {@code json}. Raises 22P02 unless it is one JSON value. */
   public static String validate(String json) {
@@ -134,7 +145,7 @@ public final class JsonText {
   }
 
   private static <T> T readDocument(String json, ValueReader<T> reader) {
-    try (JsonParser parser = FACTORY.createParser(json.toCharArray())) {
+    try (JsonParser parser = SCOPED_FACTORY.orElse(FACTORY).createParser(json.toCharArray())) {
       if (parser.nextToken() == null) {
         throw new JsonParseException(parser, "the input has no value");
       }

@@ -53,6 +53,7 @@ import picocli.CommandLine.Option;
         "Copy one consistent snapshot of all schemas, tables, indexes, views and roles into a new directory, or into a repository.")
 public final class BackupCommand implements Callable<Integer> {
   private static final String LOCK_FILE_NAME = "backup.lock";
+  private static final int MAX_ATTEMPT_COUNT = 12;
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** The version in a plan that has only a snapshot id, because its tables are not divided yet. */
@@ -92,7 +93,7 @@ public final class BackupCommand implements Callable<Integer> {
           isResumed ? BackupMigration.loadManifest(requirePlanFile()) : startPlan(client);
       BackupManifest plan =
           stored.snapshotVersion() == UNKNOWN_VERSION
-              ? createPlan(client, stored.snapshotId())
+              ? createPlanWithRetries(client, stored.snapshotId())
               : stored;
       BackupManifest.Part[] parts = plan.parts().toArray(BackupManifest.Part[]::new);
       boolean isShared = plan.snapshotId() != 0;
@@ -165,6 +166,27 @@ public final class BackupCommand implements Callable<Integer> {
     int snapshotId =
         client.isSuperuser() ? ThreadLocalRandom.current().nextInt(1, 1_000_000_000) : 0;
     return storePlan(new BackupManifest(snapshotId, UNKNOWN_VERSION, List.of(), List.of()));
+  }
+
+  /** Takes a new snapshot if a concurrent drop has made the position of a sequence unknown. */
+  private BackupManifest createPlanWithRetries(Client client, int snapshotId)
+      throws IOException, SQLException {
+    for (int attemptNumber = 1; ; attemptNumber++) {
+      try {
+        return createPlan(client, snapshotId);
+      } catch (SQLException failure) {
+        if (!SqlState.SERIALIZATION_FAILURE.getCode().equals(failure.getSQLState())) {
+          throw failure;
+        }
+        client.execute(snapshotId == 0 ? "ROLLBACK" : "SET convoy.snapshot_id = 0");
+        if (snapshotId != 0) {
+          client.execute("SELECT pg_catalog.convoy_release_snapshot(" + snapshotId + ")");
+        }
+        if (attemptNumber == MAX_ATTEMPT_COUNT) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** If {@code snapshotId} is 0, the backup reads in one transaction of {@code client}. */

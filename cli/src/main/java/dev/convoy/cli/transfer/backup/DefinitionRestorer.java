@@ -48,6 +48,8 @@ final class DefinitionRestorer {
   private static final Pattern OMITTED_OBJECT = Pattern.compile("42P01|42883|42704");
 
   private static final Pattern MISSING_ROLE = Pattern.compile(SqlState.UNDEFINED_OBJECT.getCode());
+  private static final Pattern MISSING_ROLE_OR_PRIVILEGE =
+      Pattern.compile(MISSING_ROLE + "|" + SqlState.INSUFFICIENT_PRIVILEGE.getCode());
   private static final Pattern FAILED_CHECK =
       Pattern.compile(INVALID_DEFINITION + "|42710|" + SqlState.CHECK_VIOLATION.getCode());
 
@@ -57,6 +59,7 @@ final class DefinitionRestorer {
   private final Set<String> selectedLabels;
 
   private final List<Definition> sharedObjects;
+  private final SourceColumnChecker sourceColumns;
   private final RestoreProgress progress;
 
   /** The kinds of definition that would fail the loading of the rows. */
@@ -70,6 +73,7 @@ final class DefinitionRestorer {
   /** These objects of the cluster keep their definition, owner, privileges and comment. */
   private final Set<String> reusedLabels = new HashSet<>();
 
+  private final Set<String> createdSchemas = new HashSet<>();
   private final Set<String> omittedViews = new HashSet<>();
   private final Set<String> earlyChecks = new HashSet<>();
 
@@ -78,6 +82,7 @@ final class DefinitionRestorer {
     steps = RestoreSteps.listSteps(source.definitions());
     selectedLabels = selector.selectLabels(tableNames);
     sharedObjects = selector.listSharedObjects(selectedLabels);
+    sourceColumns = new SourceColumnChecker(source.definitions());
     progress = source.progressTable();
     // COPY FROM evaluates the checks, and fails for a role that row security binds.
     kindsAfterRows =
@@ -171,6 +176,9 @@ final class DefinitionRestorer {
           .anyMatch(label -> TableLabel.parse(label).schema().equals(step.table()));
     }
     return selectedLabels.isEmpty()
+        || DefinitionSelector.findConfiguredSchema(step)
+            .filter(createdSchemas::contains)
+            .isPresent()
         || (selectedLabels.contains(step.table()) && !reusedLabels.contains(step.table()));
   }
 
@@ -205,8 +213,20 @@ final class DefinitionRestorer {
       return;
     }
     switch (step.kind()) {
-      case "schema" -> client.createMissingSchema(step.table());
-      case "privileges" -> grantPrivileges(client, step);
+      case "schema" -> {
+        if (!client.hasSchema(step.table())) {
+          client.createMissingSchema(step.table());
+          createdSchemas.add(step.table());
+        }
+      }
+      case "configuration" -> {
+        if (selectedLabels.isEmpty()) {
+          client.execute(String.join("; ", listStatements(step)));
+        } else {
+          grantPrivileges(client, step, MISSING_ROLE_OR_PRIVILEGE);
+        }
+      }
+      case "privileges" -> grantPrivileges(client, step, MISSING_ROLE);
       case Definition.OMISSION_KIND -> omissions.add(step.sql());
       case CHECK_KIND -> addCheck(client, step);
       case "policy" -> runOptionalStatement(client, step.sql(), FAILED_CHECK);
@@ -245,6 +265,7 @@ final class DefinitionRestorer {
     } else if (selectedLabels.isEmpty()) {
       return tryStep(client, step);
     } else {
+      sourceColumns.requireSameColumns(client, step);
       client.execute(step.sql());
     }
     return true;
@@ -285,7 +306,8 @@ final class DefinitionRestorer {
     return findFailure(client, step.sql(), INVALID_DEFINITION);
   }
 
-  private void grantPrivileges(Client client, Definition step) throws SQLException {
+  private void grantPrivileges(Client client, Definition step, Pattern toleratedStates)
+      throws SQLException {
     if (selectedLabels.isEmpty()) {
       runOptionalStatement(client, String.join("; ", listStatements(step)), OMITTED_OBJECT);
       return;
@@ -293,7 +315,7 @@ final class DefinitionRestorer {
     List<List<String>> roles = client.queryRows("SELECT rolname FROM pg_catalog.pg_roles");
     for (String statement :
         GrantMerger.mergeGrants(step.sql(), name -> roles.contains(List.of(name)))) {
-      runOptionalStatement(client, statement, MISSING_ROLE);
+      runOptionalStatement(client, statement, toleratedStates);
     }
   }
 

@@ -4,18 +4,34 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.graph.Traverser;
+import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import dev.convoy.optimizer.binder.BodyTypeNames;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.format.ObjectKeys;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the objects that {@code restore --table} needs. */
 final class DefinitionSelector {
+  private static final Pattern IDENTITY_SEQUENCE =
+      Pattern.compile(
+          " AS IDENTITY \\(SEQUENCE NAME (public|%1$s)\\.(%1$s)".formatted(SqlText.QUOTED_NAME));
+  private static final Pattern SCHEMA_STATEMENT =
+      Pattern.compile(
+          "(?:ALTER|(?:COMMENT|GRANT [A-Z, ]+|REVOKE [A-Z, ]+) ON) SCHEMA (public|%s) "
+              .formatted(SqlText.QUOTED_NAME));
+
   private final ListMultimap<String, Definition> definitionsByLabel;
   private final List<Definition> usableObjects;
+  private final Map<String, Set<String>> typeNamesByFunctionSql = new HashMap<>();
 
   DefinitionSelector(List<Definition> definitions) {
     definitionsByLabel = Multimaps.index(definitions, Definition::table);
@@ -43,15 +59,35 @@ final class DefinitionSelector {
   }
 
   private List<String> listUsedLabels(String label) {
-    return usableObjects.stream()
-        .filter(
-            object ->
-                definitionsByLabel.get(label).stream().anyMatch(user -> usesObject(user, object)))
-        .map(Definition::table)
+    return Stream.concat(
+            usableObjects.stream()
+                .filter(
+                    object ->
+                        definitionsByLabel.get(label).stream()
+                            .anyMatch(user -> usesObject(user, object)))
+                .map(Definition::table),
+            definitionsByLabel.get(label).stream()
+                .flatMap(DefinitionSelector::streamIdentitySequence))
         .toList();
   }
 
-  private static boolean usesObject(Definition user, Definition object) {
+  /** The privileges and the comment of an identity's sequence have the label of that sequence. */
+  private static Stream<String> streamIdentitySequence(Definition definition) {
+    Matcher name = IDENTITY_SEQUENCE.matcher(definition.sql());
+    return definition.kind().equals("identity") && name.find()
+        ? Stream.of(
+            new TableLabel(SqlText.unquoteName(name.group(1)), SqlText.unquoteName(name.group(2)))
+                .toString())
+        : Stream.empty();
+  }
+
+  /** Returns the schema whose owner, privileges or comment {@code definition} sets. */
+  static Optional<String> findConfiguredSchema(Definition definition) {
+    Matcher name = SCHEMA_STATEMENT.matcher(definition.sql());
+    return name.lookingAt() ? Optional.of(SqlText.unquoteName(name.group(1))) : Optional.empty();
+  }
+
+  private boolean usesObject(Definition user, Definition object) {
     TableLabel label = TableLabel.parse(object.table());
     boolean isNamed =
         object.isTypeOrFunction()
@@ -68,20 +104,22 @@ final class DefinitionSelector {
    * A quoted body, and the literal that names a sequence in any body, may omit the schema and vary
    * the case.
    */
-  private static boolean containsWord(String functionSql, Definition object) {
+  private boolean containsWord(String functionSql, Definition object) {
     String name = TableLabel.parse(object.table()).name();
+    if (!object.kind().matches("function|sequence")) {
+      return typeNamesByFunctionSql
+          .computeIfAbsent(functionSql, BodyTypeNames::listNames)
+          .contains(name);
+    }
     String pattern =
-        switch (object.kind()) {
-          case "function" ->
-              "(?<!\\w)" + Pattern.quote(name.substring(0, name.lastIndexOf('('))) + "\"?\\s*\\(";
-          case "sequence" -> "(?<!\\w)" + Pattern.quote(name) + "\"?'";
-          // A type follows the operator or keyword of a cast, or precedes a literal.
-          default ->
-              "(?:::\\s*%2$s%1$s\\b|AS\\s+%2$s%1$s\"?[\\s\\[\\]]*\\)|(?<!\\w)%1$s\"?\\s+'')"
-                  .formatted(Pattern.quote(name), "(?:[\\w\"]+\\.)?\"?");
-        };
+        object.kind().equals("function")
+            ? "(?<!\\w)"
+                + Pattern.quote(name.substring(0, name.lastIndexOf('(')))
+                + "\"?(?:\\s|/\\*.*?\\*/|--[^\\n]*+)*+\\("
+            : "(?<!\\w)" + Pattern.quote(name) + "\"?['$]";
     int bodyStart = object.isTypeOrFunction() ? functionSql.indexOf(" AS '") : 0;
-    return bodyStart >= 0 && Pattern.compile("(?i)" + pattern).matcher(functionSql).find(bodyStart);
+    return bodyStart >= 0
+        && Pattern.compile("(?is)" + pattern).matcher(functionSql).find(bodyStart);
   }
 
   private static boolean ownsSequence(Definition user, Definition object) {

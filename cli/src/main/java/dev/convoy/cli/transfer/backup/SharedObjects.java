@@ -33,14 +33,16 @@ final class SharedObjects {
    */
   static boolean tryReuse(Client client, BackupManifest.Definition stored) throws SQLException {
     TableLabel label = TableLabel.parse(stored.table());
+    // The name of a function has the ids of its parameter types, which differ between clusters.
     List<List<String>> rows =
         client.queryRows(
-            "SELECT definition FROM convoy.definitions WHERE kind = %s AND schema_name = %s AND name = %s"
+            "SELECT definition FROM convoy.definitions WHERE kind = %s AND schema_name = %s AND (name = %s OR definition = %s)"
                 .formatted(
                     SchemaFormatter.quoteLiteral(stored.kind()),
                     SchemaFormatter.quoteLiteral(label.schema()),
-                    SchemaFormatter.quoteLiteral(label.name())));
-    if (!rows.isEmpty() && !isCompatible(stored, rows.getFirst().getFirst())) {
+                    SchemaFormatter.quoteLiteral(label.name()),
+                    SchemaFormatter.quoteLiteral(stored.sql())));
+    if (!rows.isEmpty() && rows.stream().noneMatch(row -> isCompatible(stored, row.getFirst()))) {
       throw new SQLException(
           "%s %s exists, but is incompatible with that of the backup; rename it, or move it to another schema. The backup has: %s"
               .formatted(stored.kind(), label, stored.sql()),

@@ -226,12 +226,20 @@ public final class CsvFile implements TableFile {
   private static boolean isQuotedEmptyRow(CsvRecords.Row row, List<TableColumn> columns) {
     return !row.hasValue()
         && IntStream.range(0, columns.size())
-            .anyMatch(index -> "".equals(row.fields()[index]) && !columns.get(index).isString());
+            .anyMatch(
+                index ->
+                    "".equals(row.fields()[index])
+                        && !columns.get(index).isString()
+                        && !columns.get(index).labels().contains(""));
   }
 
   private Function<String, @Nullable String> createConverter(TableColumn column) {
     if (column.isString()) {
       return value -> value;
+    }
+    if (!column.labels().isEmpty()) {
+      return value ->
+          column.labels().contains(value) ? value : value.isBlank() ? null : value.strip();
     }
     if (column.type().equals("json")) {
       return value -> value.isBlank() ? null : value;

@@ -104,7 +104,9 @@ final class DumpedPolicies {
                                       (other.equals(table) || policy.clausesSql().contains("FROM"))
                                           && views.namesChangedColumn(other, policy.clausesSql())))
               ? Optional.of("a policy uses a converted column")
-              : objects.findOmittedCall(sql);
+              : views.readsParentOnly(sql)
+                  ? Optional.of(DumpedViews.PARENT_ONLY_REASON)
+                  : objects.findOmittedCall(sql);
       if (failure.isEmpty()) {
         failure = client.tryExecute(sql);
       }

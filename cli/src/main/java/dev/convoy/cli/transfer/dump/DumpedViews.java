@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,7 +40,7 @@ final class DumpedViews {
   private static final Pattern NAME_OR_LITERAL = Pattern.compile("'[^']*+'|" + DumpSyntax.NAME);
 
   private static final Pattern ONLY_TABLE =
-      Pattern.compile("\\b(?i:ONLY)\\s+" + DumpSyntax.QUALIFIED_NAME);
+      Pattern.compile("\\b(?i:ONLY)\\b[\\s(]*+" + DumpSyntax.QUALIFIED_NAME);
 
   private final Map<String, DumpSession.Namespace> namespaces;
   private final DumpedObjects objects;
@@ -138,9 +139,10 @@ final class DumpedViews {
 
   /** Returns whether {@code sql} has ONLY before a table that takes the rows of its partitions. */
   boolean readsParentOnly(String sql) {
-    return ONLY_TABLE
-        .matcher(sql)
-        .results()
+    // A dollar sign may end the body of a function, or be part of a name.
+    return Stream.of(sql, sql.replace('$', ' '))
+        .map(ONLY_TABLE::matcher)
+        .flatMap(Matcher::results)
         .anyMatch(
             name ->
                 partitionedTables.stream()

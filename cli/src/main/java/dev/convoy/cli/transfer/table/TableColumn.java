@@ -1,5 +1,7 @@
 package dev.convoy.cli.transfer.table;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.types.format.Strings;
@@ -10,13 +12,23 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** A column of a table to be loaded. {@code constraints} is the rest of its definition, as SQL. */
-public record TableColumn(String name, String type, String constraints) {
+/**
+ * A column of a table to be loaded.
+ *
+ * @param constraints the rest of its definition, as SQL
+ * @param labels the values of the enum of an existing column
+ */
+public record TableColumn(String name, String type, String constraints, Set<String> labels) {
   /** Stands for a column of a file that is not loaded. */
   public static final TableColumn IGNORED = new TableColumn("", "text");
+
+  public TableColumn(String name, String type, String constraints) {
+    this(name, type, constraints, Set.of());
+  }
 
   public TableColumn(String name, String type) {
     this(name, type, "");
@@ -98,6 +110,11 @@ public record TableColumn(String name, String type, String constraints) {
             SELECT pg_catalog.format_type(oid, NULL), pg_catalog.format_type(typbasetype, typtypmod)
             FROM pg_catalog.pg_type WHERE typtype = 'd'""")
         .forEach(row -> baseTypesByDomain.put(row.get(0), row.get(1)));
+    SetMultimap<String, String> labelsByEnum = HashMultimap.create();
+    client
+        .queryRows(
+            "SELECT pg_catalog.format_type(enumtypid, NULL), enumlabel FROM pg_catalog.pg_enum")
+        .forEach(row -> labelsByEnum.put(row.get(0), row.get(1)));
     Map<String, List<TableColumn>> tables = new HashMap<>();
     for (List<String> row :
         client.queryRows(
@@ -106,10 +123,11 @@ public record TableColumn(String name, String type, String constraints) {
             FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
               JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
             WHERE n.nspname !~ '^(pg_|information_schema$|convoy$)' AND c.relkind <> 'i' ORDER BY a.attnum""")) {
+      String type = expandDomains(row.get(2), baseTypesByDomain);
       tables
           .computeIfAbsent(
               new TableLabel(row.get(3), row.get(0)).toString(), _ -> new ArrayList<>())
-          .add(new TableColumn(row.get(1), expandDomains(row.get(2), baseTypesByDomain)));
+          .add(new TableColumn(row.get(1), type, "", Set.copyOf(labelsByEnum.get(type))));
     }
     return tables;
   }
@@ -148,7 +166,7 @@ public record TableColumn(String name, String type, String constraints) {
 
   /** Returns whether an empty field is a value, and white space is part of one. */
   public boolean isString() {
-    return isText() || isBinary();
+    return isText() || isBinary() || type.equals("\"char\"");
   }
 
   /** A user's type, such as {@code date_kind}, may begin with one of {@code names}. */

@@ -1,0 +1,55 @@
+package dev.convoy.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.sql.SQLException;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The backups of a cluster that still has the cluster version of release 0.3.0. */
+final class UnfinalizedBackupTest {
+  private static TestCluster cluster;
+  private static SqlClient client;
+
+  @BeforeAll
+  static void startCluster() throws IOException, SQLException {
+    cluster = new TestCluster(1, Format4Fixture.SHARD_COUNT);
+    Format4Fixture.stopNode(cluster);
+    PathUtils.deleteDirectory(cluster.getDataDirectory(1));
+    try (FileSystem archive = FileSystems.newFileSystem(Format4Fixture.ARCHIVE)) {
+      PathUtils.copyDirectory(archive.getPath("/node"), cluster.getDataDirectory(1));
+    }
+    cluster.startNodes();
+    client = cluster.connectAs(1, "convoy");
+    assertThat(client.queryValue("SHOW convoy.cluster_version")).isEqualTo("4");
+  }
+
+  @AfterAll
+  static void stopCluster() throws SQLException {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void listsNoStartValueForASequenceThatIsDroppedAfterTheSnapshot() throws SQLException {
+    String query = "SELECT definition FROM convoy.definitions WHERE name = 'bills_id_seq'";
+    client.execute("CREATE TABLE bills (id serial); INSERT INTO bills VALUES (DEFAULT)");
+    try (SqlClient reader = cluster.connectAs(1, "convoy")) {
+      reader.execute("SELECT convoy_retain_snapshot(1); SET convoy.snapshot_id = 1");
+      assertThat(reader.queryValue(query)).endsWith(", 1, true)");
+      client.execute("DROP TABLE bills");
+      assertThat(reader.assertFails("40001", query)).contains("bills_id_seq");
+      reader.execute("SET convoy.snapshot_id = 0");
+      reader.execute("SELECT convoy_release_snapshot(1)");
+      reader.execute("BEGIN; CREATE TABLE bills (id serial)");
+      assertThat(reader.queryValue(query)).endsWith(", 1, false)");
+    }
+  }
+}
