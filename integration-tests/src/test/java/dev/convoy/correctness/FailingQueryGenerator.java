@@ -6,10 +6,10 @@ import java.util.stream.IntStream;
 
 /**
  * Generates queries with expressions that can fail in every clause. {@code <<x>>} stands for a
- * division by the column x.
+ * {@link FailingOperation} on the column x.
  *
  * <p>The column {@code unread} is zero only in rows whose key {@code k} the other table lacks, and
- * {@code reached} in any rows. A query that divides by {@code unread} reads no failed value.
+ * {@code reached} in any rows. A query whose operands are {@code unread} reads no failed value.
  */
 final class FailingQueryGenerator {
   private final SplittableRandom random;
@@ -21,7 +21,7 @@ final class FailingQueryGenerator {
   }
 
   String createScript() {
-    return createTable("failing_outer", 8) + createTable("failing_inner", 9);
+    return FailingOperation.SCRIPT + createTable("failing_outer", 8) + createTable("failing_inner", 9);
   }
 
   private String createTable(String name, int unmatchedKey) {
@@ -56,7 +56,7 @@ final class FailingQueryGenerator {
               .formatted(
                   createValue("i"),
                   outer,
-                  pick("", "LEFT"),
+                  readsFailedValues ? pick("", "LEFT", "FULL") : pick("", "LEFT"),
                   createRelation("failing_inner"),
                   createCorrelation("i", "o", 0),
                   pick("", "WHERE i.x IS NULL", "WHERE o.x > 2"));

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Checks which errors generated queries raise. PostgreSQL evaluates each query with several values
- * in place of a failed division, and an answer must equal all of those results. The system
+ * in place of a {@link FailingOperation} that fails, and an answer must equal all of those results. The system
  * properties {@code random.firstSeed} and {@code random.queryCount} set the size of the run.
  */
 final class RandomErrorTest {
@@ -31,7 +31,7 @@ final class RandomErrorTest {
     assertThat(compareQueries(true)).as("queries that fail").isNotEmpty();
   }
 
-  /** Returns the queries that raise 22012. */
+  /** Returns the queries that raise the error of a {@link FailingOperation}. */
   private static List<String> compareQueries(boolean readsFailedValues) throws Exception {
     long firstSeed = Long.getLong("random.firstSeed", 0);
     long endSeed = firstSeed + Long.getLong("random.queryCount", 200);
@@ -50,16 +50,16 @@ final class RandomErrorTest {
         String strategy = PlanVariant.STRATEGIES.get((int) (seed % 4));
         PlanVariant variant = new PlanVariant(strategy, false, false, false, seed % 3 * seed);
         new SqlClient(convoy).execute(variant.toSql());
-        QueryOutcome actual = executeQuery(convoy, query, "(12 / $1)");
-        String description = "seed %d, %s: %s".formatted(seed, strategy, query);
-        if (actual.getSqlState().equals("22012")) {
+        String sql = FailingOperation.fillPlaceholders(query, seed, FailingOperation::sql);
+        QueryOutcome actual = QueryOutcome.execute(convoy, sql).sortRows();
+        String description = "seed %d, %s: %s".formatted(seed, strategy, sql);
+        if (FailingOperation.isRaisedState(actual.getSqlState())) {
           failedQueries.add(description + "\n");
           continue;
         }
         for (String replacement : REPLACEMENTS) {
-          QueryOutcome expected =
-              executeQuery(
-                  reference, query, "CASE $1 WHEN 0 THEN " + replacement + " ELSE 12 / $1 END");
+          String referenceSql = FailingOperation.fillPlaceholders(query, seed, operation -> operation.replaceFailure(replacement));
+          QueryOutcome expected = QueryOutcome.execute(reference, referenceSql).sortRows();
           if (expected.error() != null || !actual.isEquivalent(expected)) {
             mismatches.add(description + "\n" + actual.describeDifference(expected));
             break;
@@ -69,9 +69,5 @@ final class RandomErrorTest {
     }
     assertThat(String.join("\n", mismatches)).isEmpty();
     return failedQueries;
-  }
-
-  private static QueryOutcome executeQuery(Connection connection, String query, String division) {
-    return QueryOutcome.execute(connection, query.replaceAll("<<([\\w.]+)>>", division)).sortRows();
   }
 }
