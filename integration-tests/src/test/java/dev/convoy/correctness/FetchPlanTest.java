@@ -66,6 +66,33 @@ class FetchPlanTest {
   }
 
   @Test
+  void passesTheKeysOfAJoinBelowARowPolicy() throws SQLException {
+    try (SqlClient client = connect()) {
+      client.execute(
+          """
+          CREATE TABLE tenant_loads (id integer PRIMARY KEY, tenant integer, weight integer);
+          CREATE TABLE tenant_bills (id integer PRIMARY KEY, load_id integer);
+          INSERT INTO tenant_loads SELECT n, n % 5, n % 5 FROM generate_series(1, 100000) n;
+          INSERT INTO tenant_bills SELECT n, n FROM generate_series(1, 1000) n;
+          ALTER TABLE tenant_loads ENABLE ROW LEVEL SECURITY;
+          CREATE POLICY own_loads ON tenant_loads USING (tenant = 1);
+          CREATE ROLE tenant_reader; GRANT SELECT ON tenant_loads, tenant_bills TO tenant_reader""");
+      client.execute("ANALYZE tenant_loads, tenant_bills");
+      client.execute("SET ROLE tenant_reader");
+      String sql =
+          "SELECT count(*) FROM tenant_bills b JOIN tenant_loads l ON l.id = b.load_id WHERE 1 / l.weight > 0 AND b.id = ";
+      // The policy hides load 10, whose weight is 0.
+      for (int id : List.of(10, 11)) {
+        assertThat(client.queryValue(sql + id)).isEqualTo(id == 11 ? "1" : "0");
+        assertThat(
+                client.queryValue(
+                    "SELECT round_trip_count <= 2, attempt_count FROM convoy.last_query"))
+            .isEqualTo("t|1");
+      }
+    }
+  }
+
+  @Test
   void preparedQueriesMatchReferenceWhileRowsChange() throws IOException, SQLException {
     SplittableRandom random = new SplittableRandom(Long.getLong("random.firstSeed", 0));
     try (SqlClient reference = new SqlClient(ReferenceServer.getShared().connect());

@@ -169,6 +169,7 @@ public final class FetchPlanner {
       case TopNPerKey top ->
           planNode(top.input(), retainKeys(keyCounts, top.keys()))
               .map(rows -> addInTwoSteps(top, top, rows));
+      case Limit limit when limit.isBarrier() -> planOnCoordinator(node, keyCounts);
       case Limit limit ->
           planNode(limit.input(), Map.of())
               .map(

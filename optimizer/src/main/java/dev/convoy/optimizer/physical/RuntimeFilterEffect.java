@@ -12,6 +12,7 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.Scan;
@@ -126,6 +127,8 @@ record RuntimeFilterEffect(List<Column> buildKeys, double passFraction, double s
         switch (candidate.node) {
           case Filter _, Choice _, Expand _ -> true;
           case Exchange exchange -> exchange.isFetch();
+          // A runtime filter cannot fail, so it may test the rows that a barrier hides.
+          case Limit limit -> limit.isBarrier();
           case Aggregate aggregate -> aggregate.keys().contains(column);
           case TopNPerKey top -> top.keys().contains(column);
           case Window window -> window.partitionKeys().contains(column);
