@@ -43,7 +43,7 @@ For an error after the first row has been sent:
 
 ## Tests
 
-`RandomErrorTest` needs no list of permitted errors. PostgreSQL evaluates a query with five values in place of a failed division, and an answer must
+`RandomErrorTest` needs no list of permitted errors. PostgreSQL evaluates a query with five values in place of a failed operation, and an answer must
 equal all five results. In its other mode no failed value is read, and an error is a fault. `LargeErrorCasesTest` has the former known issues.
 
 `SqlLogicTest`, the optimizer's tests and the join tests of execution pass on the final code. `RandomErrorTest` (400 queries) and `LargeErrorCasesTest` passed before
@@ -76,12 +76,12 @@ one traversal of the bound plan, and for the row hashes if the result streams.
 ## What remains
 
 1. Time TPC-H, TPC-DS and the freight queries, whose plans may now use forms that were refused, and a large streamed result.
-2. Run 50,000 queries of `RandomErrorTest` (`-Drandom.queryCount`). It generates only divisions: add overflows, casts, full joins and second rows.
+2. `RandomErrorTest` generates no grouping by a failing key, and only integer results.
 3. spools-10: `try` and `error_of` still catch one exception for each failing row, and evaluate their operand separately. Kernels need an error mode.
 4. Plans with error columns that compare all pairs: a full join on a failing key (over 8 s on 600,000 rows), and a `numeric` or text bound (`ErrorScope.widenRange`).
    By reading, so does a failing outer operand under `EXISTS` or `LIMIT`, which needs what `ErrorGroups.aggregateRowError` does. A real error in those shapes is now slow to appear.
 5. An unread error is final after 16,777,216 streamed rows, and an unread overflow after the first row of a query that is not repeatable. Moving a view's items had
    protected some of these queries. The hashes could spill, and a write could restart its whole statement.
-6. Operators still raise their own errors: set-returning functions, `LIMIT`, percentiles, `ntile`, recursion and the overflow of a floating-point sum.
+6. Operators still raise their own errors: `LIMIT`, the later values of a set, percentiles, recursion and the overflow of a floating-point sum.
    `PlanProperties.canFail` and `Domain.suppressUnreachedErrors` remain for them.
 7. A view is still no security barrier (clients-9): its recorded case is answered, but volatile conditions and timing see excluded rows. `FETCH` still raises the real error of a later row.

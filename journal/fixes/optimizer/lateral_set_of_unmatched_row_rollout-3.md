@@ -1,9 +1,13 @@
 # rollout-3: a lateral set-returning function fails for a row without a match
 
-Open. Found by independent test, rollout-3.
+Found by independent test, rollout-3.
 
 **Symptom.** `jsonb_array_elements` in a lateral subquery raises 22023 for an outer row that the subquery's other table rejects. PostgreSQL answers, and 0.3.0 fails too.
 
-**Cause** (read). The arguments of a set-returning function raise their errors at once.
+**Cause.** The plan with error columns let set-returning functions and their arguments raise their errors at once, since a failed call has no row to carry one.
 
-No fix was tried. `known-issues/rollout-3_lateral_set_of_unmatched_row.slt` shows it.
+**Fix.** `ErrorSets` adds a set of one row for a failed call. `SetChecks` finds the errors with which a function rejects its arguments. An error in the middle of a set, such as the overflow of a series of timestamps, is still raised at once.
+
+**Test.** `unread_operator_errors.slt`; `RandomErrorTest`.
+
+**Cost.** In the second execution, after an error, the function starts twice for each row; not measured. A node of 0.3.0 lacks the check, so during a rolling upgrade such a query can fail with `42883` instead of `22023`.

@@ -21,6 +21,11 @@ record FailingOperation(String sqlState, String sql) {
           new FailingOperation("22008", "(make_date(2020, 1, $1) - DATE '2020-01-01')"),
           new FailingOperation("22011", "length(substr('abcde', 1, $1 - 1))"),
           new FailingOperation("23514", "$1::failing_positive::integer"),
+          new FailingOperation(
+              "22023", "(SELECT count(*)::integer FROM generate_series(1, 6, $1))"),
+          new FailingOperation(
+              "22014",
+              "(SELECT max(tile) FROM (SELECT ntile($1) OVER (ORDER BY n) AS tile FROM failing_pairs) tiles)"),
           new FailingOperation("21000", "(SELECT n FROM failing_pairs WHERE n = $1)"));
 
   /** The objects that {@link #ALL} uses. */

@@ -71,7 +71,9 @@ public final class ErrorColumns {
     ErrorRelation result =
         new ErrorColumns(context)
             .rewriteNode(
-                ColumnPruning.pruneColumns(boundPlan, columns, context),
+                Plans.rewriteBottomUp(
+                    ColumnPruning.pruneColumns(boundPlan, columns, context),
+                    node -> WindowChecks.rewrite(node, observedStates, context)),
                 new ErrorScope(Map.of(), Set.copyOf(observedStates)));
 
     Expression error = mergeErrors(result.rowError(), result.getFirstError(columns));
@@ -122,11 +124,7 @@ public final class ErrorColumns {
         ErrorRelation body = rewriteNode(with.body(), outerScope);
         yield body.withPlan(new With(with.spoolId(), producer.plan(), body.plan()));
       }
-      // A failed argument would produce no row to carry its error.
-      case Expand _ ->
-          input.withPlan(
-              NodeExpressions.mapExpressions(
-                  Plans.replaceFirstInput(node, input.plan()), scope::createRaising));
+      case Expand expand -> new ErrorSets(input, scope, context).rewriteExpand(expand);
       // A row whose stop condition has failed would recur forever.
       case RecursiveUnion union ->
           new ErrorRelation(

@@ -5,6 +5,7 @@ import static dev.convoy.optimizer.rewrite.ErrorRelation.mergeErrors;
 
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -96,31 +97,82 @@ final class ErrorGroups {
   /** An error of one row is an error of the results of its whole partition. */
   ErrorRelation rewriteWindow(Window window) {
     List<Column> keys = new ArrayList<>(window.partitionKeys());
+    Expression rangeError =
+        mergeErrors(
+            window.calls().stream()
+                .map(WindowCall::frame)
+                .filter(frame -> frame.unit() == WindowFrame.Unit.RANGE)
+                .map(this::getFrameError)
+                .toList());
     Expression partitionError =
         mergeErrors(
-            aggregateError(mergeErrors(input.rowError(), input.getOrderError(window.order()))),
+            aggregateError(
+                mergeErrors(input.rowError(), input.getOrderError(window.order()), rangeError)),
             addErrorKey(keys));
     Map<Column, Expression> errors = new HashMap<>(input.valueErrors());
     List<WindowCall> calls = new ArrayList<>();
     for (WindowCall call : window.calls()) {
-      Expression error =
-          mergeErrors(
-              input.getFirstError(call.arguments()),
-              input.getError(call.frame().start().value()),
-              input.getError(call.frame().end().value()));
+      Expression error = aggregateCallError(input.getFirstError(call.arguments()), call.filter());
       errors.put(
-          call.output(), mergeErrors(partitionError, aggregateCallError(error, call.filter())));
+          call.output(),
+          mergeErrors(partitionError, aggregateError(getFrameError(call.frame())), error));
       List<Column> arguments = guardOverflow(call.name(), call.arguments(), window);
-      calls.add(new WindowCall(call.output(), call.name(), arguments, call.filter(), call.frame()));
+      calls.add(
+          new WindowCall(
+              call.output(),
+              call.name(),
+              arguments,
+              call.filter(),
+              replaceFailedOffsets(call.frame())));
     }
+    List<SortKey> order = replaceFailedRangeKeys(window.order(), rangeError);
     return spreadKeyErrors(
         ErrorRelation.create(
-            new Window(appendPartitionErrors(keys), keys, window.order(), calls),
+            new Window(appendPartitionErrors(keys), keys, order, calls),
             errors,
             input.rowError(),
             context),
         window.partitionKeys(),
         window.calls().stream().map(WindowCall::output).toList());
+  }
+
+  private Expression getFrameError(WindowFrame frame) {
+    return mergeErrors(input.getError(frame.start().value()), input.getError(frame.end().value()));
+  }
+
+  /** The operator refuses the NULL that stands for a failed offset. */
+  private WindowFrame replaceFailedOffsets(WindowFrame frame) {
+    return frame.unit() == WindowFrame.Unit.RANGE
+        ? frame
+        : new WindowFrame(
+            frame.unit(),
+            replaceFailedOffset(frame.start()),
+            replaceFailedOffset(frame.end()),
+            frame.exclusion());
+  }
+
+  private WindowFrame.Bound replaceFailedOffset(WindowFrame.Bound bound) {
+    Column offset = bound.value();
+    Expression error = input.getError(offset);
+    return offset == null || error.equals(NO_ERROR)
+        ? bound
+        : new WindowFrame.Bound(
+            bound.kind(),
+            rows.addColumn(
+                offset.name(),
+                new Case(List.of(new IsNull(error), offset, new Constant(offset.type(), 0L)))));
+  }
+
+  /** The operator ignores the RANGE bounds of a row whose sort key is NULL. */
+  private List<SortKey> replaceFailedRangeKeys(List<SortKey> order, Expression rangeError) {
+    if (rangeError.equals(NO_ERROR)) {
+      return order;
+    }
+    SortKey key = order.getFirst();
+    Column column =
+        rows.addColumn(
+            key.column().name(), Predicates.createGuarded(new IsNull(rangeError), key.column()));
+    return List.of(new SortKey(column, key.isDescending(), key.isNullsFirst()));
   }
 
   ErrorRelation rewriteSort(Sort sort) {

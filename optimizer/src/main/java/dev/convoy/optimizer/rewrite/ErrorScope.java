@@ -57,11 +57,15 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
       return Predicates.createGuarded(new IsNull(error), expression);
     }
     if (expression instanceof Comparison comparison
-        && !comparison.operator().isNullSafe()
-        && isCaught(expression)) {
+        && isCaught(expression)
+        && (!comparison.operator().isNullSafe() || hasRaisingOperand(expression))) {
       // The comparison stays visible to the optimizer, as a key or a range.
-      return expression.withOperands(
-          expression.getOperands().stream().map(this::createValue).toList());
+      Expression value =
+          expression.withOperands(
+              expression.getOperands().stream().map(this::createValue).toList());
+      return comparison.operator().isNullSafe()
+          ? Predicates.createGuarded(new IsNull(createError(expression)), value)
+          : value;
     }
     Expression raising = createRaising(expression);
     return isCaught(expression) ? DeferredErrors.createTry(raising) : raising;
@@ -77,6 +81,20 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
     return expression instanceof Comparison(_, Expression left, Expression right)
         ? ErrorRelation.mergeErrors(createError(left), createError(right))
         : DeferredErrors.createErrorOf(createRaising(expression));
+  }
+
+  /**
+   * Returns whether {@code expression} is a comparison with an operand that can overflow, and whose
+   * error {@link #createError} omits. A try around the whole comparison would lose that error.
+   */
+  private boolean hasRaisingOperand(Expression expression) {
+    return expression instanceof Comparison
+        && expression.getOperands().stream()
+            .anyMatch(
+                operand ->
+                    isCaught(operand)
+                        ? hasRaisingOperand(operand)
+                        : ExpressionFailures.canRaiseAfterRewrite(operand));
   }
 
   /** Returns the error of a row that passes {@link #createTrueOrFailed}. */
@@ -107,8 +125,11 @@ record ErrorScope(Map<Column, Column> columnErrors, Set<SqlState> observedStates
         || !Predicates.isEquality(operator)
         || Expressions.getColumns(left).isEmpty()
         || Expressions.getColumns(right).isEmpty()) {
-      return new Coalesce(
-          List.of(createValue(new Coalesce(List.of(conjunct, Constant.FALSE))), Constant.TRUE));
+      return hasRaisingOperand(conjunct)
+          ? new Case(
+              List.of(new IsNull(createError(conjunct)), createValue(conjunct), Constant.TRUE))
+          : new Coalesce(
+              List.of(createValue(new Coalesce(List.of(conjunct, Constant.FALSE))), Constant.TRUE));
     }
     // A failed key matches every row. As an OR of equalities, that is still planned by hashing.
     List<Expression> equalities = new ArrayList<>();

@@ -119,6 +119,7 @@ public final class ConstantEvaluator {
     FunctionSignature function = call.function();
     if (!function.canFail()
         || DeferredErrors.isApplicable(call)
+        || SetChecks.isCheck(call)
         || call.arguments().stream().noneMatch(Constant.class::isInstance)
         || FunctionRegistry.resolve(
                 function.name(), function.argumentTypes(), getConstants(call.arguments()))

@@ -112,6 +112,7 @@ public final class ExpressionCompiler {
         yield batch -> new ConstantVector(singleRow, batch.getRowCount());
       }
       case Call call when DeferredErrors.isApplicable(call) -> DeferredErrors.compile(call, this);
+      case Call call when SetChecks.isCheck(call) -> SetChecks.compile(call, this, context);
       case Call call ->
           compileKernel(
               FunctionRegistry.createKernel(
