@@ -6,9 +6,13 @@ Found by independent test, rollout-1.
 
 **Cause.** Each new index got [predicate version 3](../../decisions/sql/predicate_version_3.md), although nodes of 0.3.0 still maintained it with their own functions.
 
-**Fix.** Below cluster version 5, a new index gets version 2 if its predicate has no changed operation, and else version 1. New nodes never read the latter, and both releases send it the deletes of all rows.
-The converse stays open: a node of 0.3.0 reads such an index, whichever release has written it. It has no version that makes it stop, so the manual asks to drop these indexes before the upgrade.
+**Fix.** Below cluster version 5, a new index gets version 2. A node of 0.3.0 reads every index of that version, whichever release has written it.
+So until then, a new node refuses (55000) to create an index whose predicate has a changed operation, and to add rows to one. New nodes never read such an index. Deletes still work.
 
-**Test.** `ChangedPredicatesTest`. The open half needs the earlier build, and has no test.
+Two alternatives were only read. Computing by the old rules needs functions that nodes of 0.3.0 lack, since the predicate of a build runs on any replica. No log entry of 0.3.0 lowers the version of an index.
 
-**Cost.** Such an index must be created again after `finalize-upgrade`. No format changes.
+**Remains.** A build that a node of 0.3.0 runs, and a resharding, still evaluate the predicate on the replicas of either release. So does any query during the upgrade.
+
+**Test.** `ChangedPredicatesTest`; `Format4Test`.
+
+**Cost.** If the upgrade step that drops these indexes is skipped, inserts and updates of their tables fail on new nodes until the index is dropped or the upgrade finalized. No format changes.

@@ -56,6 +56,7 @@ public final class ChangedPredicates {
       return false;
     }
     if (PredicateVersions.hasChangedOperation(index.predicateSql())
+        || PredicateVersions.mayHaveComment(index.predicateSql())
         || CATALOG_TYPE_CAST.matcher(index.predicateSql()).find()) {
       return true;
     }

@@ -1,8 +1,10 @@
 package dev.convoy.optimizer.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.PredicateVersions;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.io.ClusterVersion;
@@ -26,9 +28,14 @@ final class ChangedPredicatesTest {
       })
   void recognizesAChangedOperation(String predicateSql) {
     assertThat(createIndex(predicateSql, 2).hasKnownRows()).isFalse();
-    assertThat(ChangedPredicates.mayHaveChanged(createNewIndex(predicateSql, ClusterVersion.V4)))
-        .isTrue();
-    assertThat(createNewIndex(predicateSql, ClusterVersion.V4).predicateVersion()).isEqualTo(1);
+    assertThatThrownBy(() -> createNewIndex(predicateSql, ClusterVersion.V4))
+        .hasMessageContaining("finalize-upgrade");
+    assertThatThrownBy(
+            () ->
+                PredicateVersions.requireWritableIndex(
+                    createIndex(predicateSql, 2), ClusterVersion.V4))
+        .hasMessageContaining("drop the index");
+    PredicateVersions.requireWritableIndex(createIndex(predicateSql, 2), ClusterVersion.V5);
     assertThat(createNewIndex(predicateSql, ClusterVersion.V5).hasKnownRows()).isTrue();
     assertThat(ChangedPredicates.mayHaveChanged(createIndex(predicateSql, 2))).isTrue();
     assertThat(
@@ -43,6 +50,7 @@ final class ChangedPredicatesTest {
         "name ILIKE 'a%'",
         "note::jsonb #>> '{a}' = '1'",
         "ends_at::timestamp IS NULL",
+        "name <> '--' /* no placeholder */",
         "id::oid > 5"
       })
   void keepsAnyOtherPredicate(String predicateSql) {

@@ -122,11 +122,15 @@ public record IndexDescriptor(
         isConstraint);
   }
 
-  /** Returns this new index with a predicate version that holds for all nodes of the cluster. */
+  /**
+   * Returns this new index with a predicate version that holds for all nodes of the cluster. Raises
+   * 55000 if there is none.
+   */
   public IndexDescriptor limitPredicateVersion(ClusterVersion clusterVersion) {
     if (predicateSql == null || !Objects.equals(predicateVersion, PREDICATE_VERSION)) {
       return this;
     }
+    PredicateVersions.requireWritableIndex(this, clusterVersion);
     return new IndexDescriptor(
         tableId,
         storage,
@@ -135,7 +139,7 @@ public record IndexDescriptor(
         predicateSql,
         spreadKeys,
         isReady,
-        PredicateVersions.selectVersion(predicateSql, clusterVersion),
+        PredicateVersions.selectVersion(clusterVersion),
         nonce,
         isConstraint);
   }

@@ -1,5 +1,7 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.regex.Pattern;
 
@@ -10,12 +12,9 @@ import java.util.regex.Pattern;
 public final class PredicateVersions {
   private static final int PREVIOUS_VERSION = 2;
 
-  /** Neither release derives the rows of an index of this version from its predicate. */
-  private static final int UNTRUSTED_VERSION = 1;
-
   /**
    * The operations whose results changed with predicate version 3. A pattern or a path that is no
-   * plain literal may have any value, and a comment can separate any tokens.
+   * plain literal may have any value.
    */
   private static final Pattern CHANGED_TEXT_OPERATION =
       Pattern.compile(
@@ -23,8 +22,14 @@ public final class PredicateVersions {
           (?ix)
             (?:::|\\bAS\\b|\\.)\\s*"?(?:bytea|json\\b|_time\\b|time"?\\s*(?:\\[|ARRAY|without|\\())
           | (?:\\bILIKE\\b|~~\\*)(?!\\s*'[^']*+'(?!\\s*(?:::|')))
-          | \\#>>?+(?!\\s*'\\{\\w) | :(?:upper|lower): | \\bMSK\\b | -- | /\\*
+          | \\#>>?+(?!\\s*'\\{\\w) | :(?:upper|lower): | \\bMSK\\b
           """);
+
+  /** A comment can separate the tokens of a cast. */
+  private static final Pattern COMMENT_START = Pattern.compile("--|/\\*");
+
+  private static final Pattern CHANGED_TYPE_NAME =
+      Pattern.compile("(?i)\\b(?:bytea|json|_?time)\\b");
 
   private PredicateVersions() {}
 
@@ -34,15 +39,34 @@ public final class PredicateVersions {
   }
 
   /** Returns the version of an index that is created at {@code clusterVersion}. */
-  static int selectVersion(String predicateSql, ClusterVersion clusterVersion) {
-    if (clusterVersion.isAtLeast(ClusterVersion.V5)) {
-      return IndexDescriptor.PREDICATE_VERSION;
+  static int selectVersion(ClusterVersion clusterVersion) {
+    return clusterVersion.isAtLeast(ClusterVersion.V5)
+        ? IndexDescriptor.PREDICATE_VERSION
+        : PREVIOUS_VERSION;
+  }
+
+  /**
+   * Raises 55000 if a node of release 0.3.0 may read {@code index}, and its predicate may select
+   * other rows there than on this node.
+   */
+  public static void requireWritableIndex(IndexDescriptor index, ClusterVersion clusterVersion) {
+    if (!clusterVersion.isAtLeast(ClusterVersion.V5)
+        && index.predicateSql() != null
+        && hasChangedOperation(index.predicateSql())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot add rows to index \"%s\" at cluster version %d, because its predicate has an operation whose result has changed since release 0.3.0; drop the index, or run 'convoy admin finalize-upgrade'"
+              .formatted(index.storage().name(), clusterVersion.number()));
     }
-    return hasChangedOperation(predicateSql) ? UNTRUSTED_VERSION : PREVIOUS_VERSION;
+  }
+
+  public static boolean mayHaveComment(String predicateSql) {
+    return COMMENT_START.matcher(predicateSql).find();
   }
 
   /** Returns whether version 3 may select other rows than version 2. */
   public static boolean hasChangedOperation(String predicateSql) {
-    return CHANGED_TEXT_OPERATION.matcher(predicateSql).find();
+    return CHANGED_TEXT_OPERATION.matcher(predicateSql).find()
+        || (mayHaveComment(predicateSql) && CHANGED_TYPE_NAME.matcher(predicateSql).find());
   }
 }
