@@ -13,11 +13,22 @@ public interface Sequences {
   /**
    * Returns a value that no other call on any node returns. It may block for a round trip.
    *
+   * @param reservedCount if positive, such a trip reserves at least about this many values, even of
+   *     a small sequence. That needs cluster version 5, and a later call of {@link #releaseValues}.
    * @param lockCheck runs after each such trip, and throws if the caller may have lost its lock on
    *     {@code sequence}. The values that were taken are then discarded.
    */
   long allocateValue(
-      RelationDescriptor.Sequence sequence, Runnable lockCheck, Runnable cancellationCheck);
+      RelationDescriptor.Sequence sequence,
+      long reservedCount,
+      Runnable lockCheck,
+      Runnable cancellationCheck);
+
+  /**
+   * Gives back this node's unused reserved values, unless another node has taken later ones.
+   * Returns the number of requests, at most two.
+   */
+  int releaseValues(RelationDescriptor.Sequence sequence, Runnable cancellationCheck);
 
   /** Returns the position after all values that nodes have cached. */
   SequencePosition readPosition(RelationDescriptor.Sequence sequence, Runnable cancellationCheck);

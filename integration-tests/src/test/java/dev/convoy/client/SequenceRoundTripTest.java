@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The requests for a sequence do not grow with the rows of a statement. */
 final class SequenceRoundTripTest {
@@ -53,11 +60,77 @@ final class SequenceRoundTripTest {
         .isEqualTo("4|4|6|6");
   }
 
+  /** Each case ends with the next value on another node, which is that of PostgreSQL. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          MAXVALUE 7 CYCLE                                    | nextval('numbers')                            | 3997    | 7
+          MINVALUE -20 MAXVALUE 5 START 3 INCREMENT -3 CYCLE  | nextval('numbers')                            | -6983   | -1
+          MAXVALUE 1001                                       | nextval('numbers')                            | 500500  | 1001
+          AS bigint                                           | setval('numbers', 7 + 0 * id)                 | 7000    | 8
+          MAXVALUE 1001                                       | nextval('numbers') + 0 * pg_sequence_last_value('numbers') | 500500 | 1001
+          """)
+  void boundsAndCountsTheRequestsOfCallsForEachRow(
+      String options, String call, String expectedSum, String expectedValue) throws Exception {
+    client.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers " + options);
+    double initialCount = readRoundTripCount();
+    assertThat(
+            client.queryValue(
+                "SELECT sum(%s) FROM generate_series(1, %d) id".formatted(call, ROW_COUNT)))
+        .isEqualTo(expectedSum);
+    assertThat(
+            client.queryValue(
+                "SELECT round_trip_count BETWEEN 48 AND least(200, round_trip_bound) FROM convoy.last_query"))
+        .isEqualTo("t");
+    assertThat(readRoundTripCount() - initialCount).isLessThan(ROW_COUNT);
+    try (SqlClient other = cluster.connectAs(2, "convoy")) {
+      assertThat(other.queryValue("SELECT nextval('numbers')")).isEqualTo(expectedValue);
+    }
+  }
+
   @Test
-  void takesBlocksOfASequenceWithFewValues() throws Exception {
-    client.execute("CREATE SEQUENCE shelf_numbers MAXVALUE 500 CYCLE");
-    double count = countRoundTrips("SELECT max(nextval('shelf_numbers')) FROM crates");
-    KnownIssues.expectFailure("optimizer-3", () -> assertThat(count).isLessThan(ROW_COUNT));
+  void continuesFromADeferredSetval() throws SQLException {
+    client.execute("CREATE SEQUENCE bin_ids");
+    assertThat(
+            client.queryValue(
+                "SELECT nextval('bin_ids') - max(value) FROM (SELECT setval('bin_ids', id) AS value FROM generate_series(1, 100) id) calls"))
+        .isEqualTo("1");
+    assertThat(client.queryValue("SELECT nextval('bin_ids')")).isEqualTo("102");
+    // A batch of rows would make all calls of nextval before the first setval.
+    client.assertFails("0A000", "SELECT setval('bin_ids', nextval('bin_ids') + 1) FROM crates");
+    assertThat(client.queryValue("SELECT setval('bin_ids', nextval('bin_ids') + 1)"))
+        .isEqualTo("104");
+  }
+
+  @Test
+  void keepsTheLastSetvalOfAFailedStatement() throws SQLException {
+    client.execute("CREATE SEQUENCE tag_ids MAXVALUE 99");
+    client.assertFails("22003", "SELECT setval('tag_ids', id) FROM generate_series(1, 100) id");
+    assertThat(client.queryValue("SELECT last_value FROM tag_ids")).isEqualTo("99");
+  }
+
+  @Test
+  void returnsNoValueTwiceBesideReservationsOfOtherNodes() throws Exception {
+    client.execute(
+        "CREATE SEQUENCE seal_ids MAXVALUE 20000; CREATE TABLE seals (id integer PRIMARY KEY)");
+    List<Callable<Long>> loads = new ArrayList<>();
+    for (int index = 0; index < 2 * NODE_COUNT; index++) {
+      int nodeId = index % NODE_COUNT + 1;
+      loads.add(
+          () -> {
+            try (SqlClient loader = cluster.connectAs(nodeId, "convoy")) {
+              return loader.execute("INSERT INTO seals SELECT nextval('seal_ids') FROM crates");
+            }
+          });
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Long> load : executor.invokeAll(loads)) {
+        assertThat(load.get()).isEqualTo(ROW_COUNT);
+      }
+    }
   }
 
   private static double countRoundTrips(String sql) throws IOException, SQLException {

@@ -56,10 +56,20 @@ final class SequenceCache implements Sequences {
 
   @Override
   public long allocateValue(
-      RelationDescriptor.Sequence sequence, Runnable lockCheck, Runnable cancellationCheck) {
+      RelationDescriptor.Sequence sequence,
+      long reservedCount,
+      Runnable lockCheck,
+      Runnable cancellationCheck) {
     return blocksByRelationId
         .getUnchecked(sequence.relationId())
-        .takeValue(sequence, lockCheck, cancellationCheck);
+        .takeValue(sequence, reservedCount, lockCheck, cancellationCheck);
+  }
+
+  @Override
+  public int releaseValues(RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
+    return blocksByRelationId
+        .getUnchecked(sequence.relationId())
+        .releaseValues(sequence, cancellationCheck);
   }
 
   @Override
@@ -115,7 +125,13 @@ final class SequenceCache implements Sequences {
 
     private @Nullable SequenceOptions options;
     private @Nullable Long resetNonce;
-    private long lastValue;
+
+    /** The position before the remaining values. */
+    private SequencePosition position = new SequencePosition(0, false);
+
+    /** The log entry of the block, if that is a reservation. */
+    private @Nullable Long reservationIndex;
+
     private long remainingCount;
     private long allocationNanos;
 
@@ -128,17 +144,18 @@ final class SequenceCache implements Sequences {
     /** The callers that wait behind a request share its outage, and do not time out in series. */
     @SuppressWarnings("ReferenceEquality") // Each outage is another instance.
     long takeValue(
-        RelationDescriptor.Sequence sequence, Runnable lockCheck, Runnable cancellationCheck) {
+        RelationDescriptor.Sequence sequence,
+        long reservedCount,
+        Runnable lockCheck,
+        Runnable cancellationCheck) {
       SqlException earlierOutage = lastOutage;
-      while (!lock.tryLock() && !Uninterruptibles.tryLockUninterruptibly(lock, POLL_PERIOD)) {
-        cancellationCheck.run();
-      }
+      acquireLock(cancellationCheck);
       try {
         SqlException outage = lastOutage;
         if (outage != null && outage != earlierOutage) {
           throw outage;
         }
-        return takeValueUnderLock(sequence, lockCheck, cancellationCheck);
+        return takeValueUnderLock(sequence, reservedCount, lockCheck, cancellationCheck);
       } catch (SqlException failure) {
         if (failure.getState() == SqlState.CANNOT_CONNECT_NOW) {
           lastOutage = failure;
@@ -149,8 +166,41 @@ final class SequenceCache implements Sequences {
       }
     }
 
+    int releaseValues(RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
+      acquireLock(cancellationCheck);
+      try {
+        Long index = reservationIndex;
+        reservationIndex = null;
+        if (index == null || remainingCount == 0 || !sequence.options().equals(options)) {
+          return 0;
+        }
+        // The values are dropped whatever the outcome of a release is, so a futile one is avoided.
+        if (!readPosition(sequence, cancellationCheck)
+            .equals(position.advance(sequence, remainingCount))) {
+          return 1;
+        }
+        remainingCount = 0;
+        var _ =
+            awaitReply(
+                metadata.execute(new MetadataCommand.ReleaseValues(sequence, index, position)),
+                cancellationCheck);
+        return 2;
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    private void acquireLock(Runnable cancellationCheck) {
+      while (!lock.tryLock() && !Uninterruptibles.tryLockUninterruptibly(lock, POLL_PERIOD)) {
+        cancellationCheck.run();
+      }
+    }
+
     private long takeValueUnderLock(
-        RelationDescriptor.Sequence sequence, Runnable lockCheck, Runnable cancellationCheck) {
+        RelationDescriptor.Sequence sequence,
+        long reservedCount,
+        Runnable lockCheck,
+        Runnable cancellationCheck) {
       Long latestNonce =
           latestSchema.get().getMap(CatalogMap.SEQUENCE_RESETS).get(sequence.relationId());
       if (remainingCount == 0
@@ -160,17 +210,50 @@ final class SequenceCache implements Sequences {
         long blockSize =
             Math.max(
                 sequence.options().cacheSize(), recentCount < SINGLE_VALUE_COUNT ? 1 : recentCount);
-        MetadataReply.AllocatedValues values =
-            allocateBlock(sequence, Math.min(MAX_BLOCK_SIZE, blockSize), cancellationCheck);
+        blockSize = Math.min(MAX_BLOCK_SIZE, blockSize);
+        remainingCount = 0;
+        long valueCount =
+            reservedCount > 0
+                ? reserveValues(sequence, Math.max(reservedCount, blockSize), cancellationCheck)
+                : allocateValues(sequence, blockSize, cancellationCheck);
         lockCheck.run();
         options = sequence.options();
         resetNonce = latestNonce;
-        lastValue = values.position().lastValue();
-        remainingCount = values.valueCount();
+        remainingCount = valueCount;
         recentCount = Math.min(MAX_BLOCK_SIZE, recentCount + remainingCount);
         allocationNanos = System.nanoTime();
       }
-      return lastValue - --remainingCount * sequence.options().increment();
+      remainingCount--;
+      position = position.advance(sequence, 1);
+      return position.lastValue();
+    }
+
+    /** Returns the number of values. */
+    private long allocateValues(
+        RelationDescriptor.Sequence sequence, long maxCount, Runnable cancellationCheck) {
+      MetadataReply.AllocatedValues values = allocateBlock(sequence, maxCount, cancellationCheck);
+      position =
+          new SequencePosition(
+              values.position().lastValue()
+                  - (values.valueCount() - 1) * sequence.options().increment(),
+              false);
+      reservationIndex = null;
+      return values.valueCount();
+    }
+
+    /** Returns the number of values. */
+    private long reserveValues(
+        RelationDescriptor.Sequence sequence, long maxCount, Runnable cancellationCheck) {
+      MetadataReply.ReservedValues values =
+          awaitReply(
+              metadata.execute(
+                  new MetadataCommand.ReserveValues(sequence, maxCount),
+                  MetadataReply.ReservedValues.class,
+                  MetadataClient.TIMEOUT),
+              cancellationCheck);
+      position = values.start();
+      reservationIndex = values.index();
+      return values.valueCount();
     }
   }
 }

@@ -160,6 +160,17 @@ public sealed interface MetadataCommand {
   record AllocateValues(RelationDescriptor.Sequence sequence, long maxCount)
       implements MetadataCommand {}
 
+  /** Takes at most {@code maxCount} values, and lets the caller release them. Needs version 5. */
+  @Tag("ReserveValues")
+  record ReserveValues(RelationDescriptor.Sequence sequence, long maxCount)
+      implements MetadataCommand {}
+
+  /** Moves the counter back to {@code position}, unless it has changed since the reservation. */
+  @Tag("ReleaseValues")
+  record ReleaseValues(
+      RelationDescriptor.Sequence sequence, long reservationIndex, SequencePosition position)
+      implements MetadataCommand {}
+
   /** A retry repeats {@code nonce}. */
   @Tag("SetSequencePosition")
   record SetSequencePosition(

@@ -62,4 +62,9 @@ public sealed interface MetadataReply {
   /** The {@code valueCount} values that end at {@code position}. */
   @Tag("AllocatedValues")
   record AllocatedValues(SequencePosition position, long valueCount) implements MetadataReply {}
+
+  /** The {@code valueCount} values after {@code start}, reserved by the entry {@code index}. */
+  @Tag("ReservedValues")
+  record ReservedValues(SequencePosition start, long valueCount, long index)
+      implements MetadataReply {}
 }

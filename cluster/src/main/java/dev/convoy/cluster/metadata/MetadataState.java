@@ -131,6 +131,10 @@ public final class MetadataState implements ReplicatedState {
       case MetadataCommand.AllocateValues(var sequence, long maxCount) -> {
         return catalog.getSequences().allocateValues(sequence, maxCount);
       }
+      case MetadataCommand.ReserveValues reserve -> {
+        return catalog.getSequences().reserveValues(reserve, index);
+      }
+      case MetadataCommand.ReleaseValues release -> catalog.getSequences().releaseValues(release);
       case MetadataCommand.SetSequencePosition set -> setSequencePosition(set);
       case MetadataCommand.ExpireEpochs(List<Long> expired) -> expired.forEach(epochs::expire);
       case MetadataCommand.RecordProgress progress -> recordProgress(progress);

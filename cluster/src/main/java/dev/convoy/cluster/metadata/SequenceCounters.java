@@ -8,14 +8,13 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceOptions;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -55,6 +54,8 @@ final class SequenceCounters {
    * @param isUncertain whether lost entries may have allocated the values after {@code position}
    * @param nonces those of the last {@link MetadataCommand.SetSequencePosition} entries
    * @param dropIndex the entry that has dropped the sequence; null below cluster version 5
+   * @param reservationIndex the entry that has reserved the values up to {@code position}, if it
+   *     was the last change
    */
   @Tag("SequenceCounter")
   record Counter(
@@ -62,9 +63,10 @@ final class SequenceCounters {
       SequencePosition position,
       boolean isUncertain,
       List<Long> nonces,
-      @Appended @Nullable Long dropIndex) {
+      @Appended @Nullable Long dropIndex,
+      @Appended @Nullable Long reservationIndex) {
     Counter(Key key, SequencePosition position, boolean isUncertain, List<Long> nonces) {
-      this(key, position, isUncertain, nonces, null);
+      this(key, position, isUncertain, nonces, null, null);
     }
   }
 
@@ -77,7 +79,7 @@ final class SequenceCounters {
       throw Sequences.createUnknownPosition(sequence);
     }
     SequenceOptions options = sequence.options();
-    long firstValue = getNextValue(sequence, counter.position());
+    long firstValue = counter.position().advance(sequence, 1).lastValue();
     long furtherCount =
         Math.min(maxCount - 1, options.countValuesAfter(firstValue) / MIN_BLOCK_COUNT);
     SequencePosition position =
@@ -92,25 +94,37 @@ final class SequenceCounters {
     return counter.isUncertain() ? Optional.empty() : Optional.of(counter.position());
   }
 
-  private static long getNextValue(
-      RelationDescriptor.Sequence sequence, SequencePosition position) {
+  /**
+   * Unlike a block, a reservation can span the end of a cycle, and half of the remaining values.
+   */
+  MetadataReply reserveValues(MetadataCommand.ReserveValues command, long index) {
+    RelationDescriptor.Sequence sequence = command.sequence();
+    Counter counter = getCounter(sequence);
+    if (counter.isUncertain()) {
+      throw Sequences.createUnknownPosition(sequence);
+    }
     SequenceOptions options = sequence.options();
-    if (!position.isCalled()) {
-      return position.lastValue();
+    long firstValue = counter.position().advance(sequence, 1).lastValue();
+    long count =
+        options.isCyclic()
+            ? command.maxCount()
+            : Math.min(command.maxCount(), options.countValuesAfter(firstValue) / 2 + 1);
+    putCounter(
+        new Counter(
+            counter.key(),
+            counter.position().advance(sequence, count),
+            false,
+            counter.nonces(),
+            null,
+            index));
+    return new MetadataReply.ReservedValues(counter.position(), count, index);
+  }
+
+  void releaseValues(MetadataCommand.ReleaseValues command) {
+    Counter counter = getCounter(command.sequence());
+    if (Objects.equals(counter.reservationIndex(), command.reservationIndex())) {
+      putCounter(new Counter(counter.key(), command.position(), false, counter.nonces()));
     }
-    if (options.countValuesAfter(position.lastValue()) > 0) {
-      return position.lastValue() + options.increment();
-    }
-    if (options.isCyclic()) {
-      return options.increment() > 0 ? options.minValue() : options.maxValue();
-    }
-    throw new SqlException(
-        SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-        "nextval: reached %s value of sequence \"%s\" (%d)"
-            .formatted(
-                options.increment() > 0 ? "maximum" : "minimum",
-                sequence.name(),
-                options.getLimit()));
   }
 
   /** Returns false for a repeated command. */
@@ -169,7 +183,7 @@ final class SequenceCounters {
     }
     dropped.replaceAll(
         (key, counter) ->
-            new Counter(key, counter.position(), counter.isUncertain(), List.of(), index));
+            new Counter(key, counter.position(), counter.isUncertain(), List.of(), index, null));
     List<Counter> kept =
         counters.values().stream().filter(counter -> counter.dropIndex() != null).toList();
     // The sort is stable, so the keys order the counters of one entry.

@@ -53,6 +53,17 @@ final class SequenceCountersTest {
   }
 
   @Test
+  void releasesOnlyAReservationThatIsTheLastChange() {
+    var release = new MetadataCommand.ReleaseValues(SMALL, 7, new SequencePosition(10, true));
+    var _ = counters.reserveValues(new MetadataCommand.ReserveValues(SMALL, 20), 7);
+    counters.releaseValues(release);
+    assertThat(allocateLastValue(SMALL, 10)).isEqualTo(20);
+    // The counter is at the end of the reservation again when the command is repeated.
+    counters.releaseValues(release);
+    assertThat(allocateLastValue(SMALL, 1)).isEqualTo(21);
+  }
+
+  @Test
   void ignoresARepeatedSetval() {
     var command = new MetadataCommand.SetSequencePosition(SMALL, new SequencePosition(50, true), 7);
     assertThat(counters.setPosition(command)).isTrue();

@@ -74,7 +74,7 @@ final class AcceptedMetadataLossTest {
     cluster.backUpDisk(1);
     cluster.start(1);
     cluster.waitUntilUp();
-    var _ = sequences.allocateValue(sequence, () -> {}, () -> {});
+    var _ = sequences.allocateValue(sequence, 0, () -> {}, () -> {});
     loseMetadata();
 
     assertThatThrownBy(() -> sequences.readCertainPosition(sequence, () -> {}))

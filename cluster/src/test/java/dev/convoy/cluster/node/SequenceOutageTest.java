@@ -35,7 +35,7 @@ final class SequenceOutageTest {
   private static SqlState getAllocationFailure(Sequences sequences, Runnable cancellationCheck) {
     return catchThrowableOfType(
             SqlException.class,
-            () -> sequences.allocateValue(SEQUENCE, () -> {}, cancellationCheck))
+            () -> sequences.allocateValue(SEQUENCE, 0, () -> {}, cancellationCheck))
         .getState();
   }
 

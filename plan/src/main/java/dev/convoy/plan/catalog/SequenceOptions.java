@@ -60,6 +60,10 @@ public record SequenceOptions(
    * Long#MAX_VALUE}.
    */
   public long countValuesAfter(long value) {
+    // Each nextval calls this, and most sequences need no BigInteger.
+    if (value >= 0 && getLimit() >= 0) {
+      return Math.max(0, (getLimit() - value) / increment);
+    }
     return BigInteger.valueOf(getLimit())
         .subtract(BigInteger.valueOf(value))
         .divide(BigInteger.valueOf(increment))

@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -58,6 +59,8 @@ public final class StatementTrace {
   private volatile CompletableFuture<QueryStatistics> statistics =
       CompletableFuture.completedFuture(QueryStatistics.EMPTY);
   private volatile LongSupplier withheldBytes = () -> 0;
+  private final AtomicLong sequenceRequestCount = new AtomicLong();
+  private final AtomicLong sequenceRequestBound = new AtomicLong();
   private volatile boolean retainsPlan;
   private volatile boolean readsLastQuery;
   private volatile @Nullable String roleName;
@@ -269,7 +272,20 @@ public final class StatementTrace {
 
   /** Waits until all nodes have reported. The statement must have ended. */
   public QueryStatistics awaitStatistics() {
-    return statistics.join();
+    return includeSequenceRequests(statistics.join());
+  }
+
+  public void addSequenceRequests(int count) {
+    sequenceRequestCount.addAndGet(count);
+  }
+
+  /** {@code bound} is that of one attempt. */
+  public void raiseSequenceRequestBound(long bound) {
+    sequenceRequestBound.accumulateAndGet(bound, Math::max);
+  }
+
+  private QueryStatistics includeSequenceRequests(QueryStatistics counters) {
+    return counters.addRoundTrips(sequenceRequestCount.get(), sequenceRequestBound.get());
   }
 
   public void setStatistics(CompletableFuture<QueryStatistics> statistics) {
@@ -293,7 +309,7 @@ public final class StatementTrace {
   /** Returns the current values. The counters are 0 until all nodes have reported. */
   public StatementRecord toRecord(boolean hasPlanText) {
     summarizePlan();
-    QueryStatistics counters = statistics.getNow(QueryStatistics.EMPTY);
+    QueryStatistics counters = includeSequenceRequests(statistics.getNow(QueryStatistics.EMPTY));
     long totalNanos = getDurationNanos();
     Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
     Arrays.stream(Phase.values()).forEach(phase -> nanos.put(phase, getNanos(phase)));
@@ -379,7 +395,7 @@ public final class StatementTrace {
   void finish(Consumer<QueryStatistics> statisticsConsumer) {
     durationNanos = System.nanoTime() - startNanos;
     withheldBytes = () -> 0;
-    var _ = statistics.thenAccept(statisticsConsumer);
+    var _ = statistics.thenApply(this::includeSequenceRequests).thenAccept(statisticsConsumer);
   }
 
   /** Replaces the plan of a finished statement by its summary. */

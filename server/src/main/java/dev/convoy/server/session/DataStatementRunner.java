@@ -75,7 +75,12 @@ final class DataStatementRunner {
     try {
       StatementResult.Rows rows = read.apply(context);
       return rows.withSource(
-          new ObservedSource(rows.source(), (_, _, _) -> context.snapshot().close()));
+          new ObservedSource(
+              rows.source(),
+              (_, _, failure) -> {
+                context.sequences().finishStatement(failure == null);
+                context.snapshot().close();
+              }));
     } catch (RuntimeException | Error failure) {
       context.snapshot().close();
       throw failure;
@@ -220,10 +225,12 @@ final class DataStatementRunner {
                 () -> {
                   transactions.getTemporaryTables().recordChange(statement, bound, context);
                   activity.getCanceller().checkCancellation();
+                  context.sequences().finishStatement(true);
                   context.transaction().flush();
                   locked.recordReads();
                 });
       } catch (SqlException failure) {
+        context.sequences().finishStatement(false);
         if (statement instanceof Statement.Insert insert) {
           new FailedUpsert(context, insert, parameters).awaitConflictingRows(failure);
         }

@@ -252,6 +252,7 @@ final class TransactionState {
   /** Commits the writes, and leaves the portals and the settings to {@link #commit}. */
   OptionalLong commitWrites() {
     try {
+      sequences.prepareCommit();
       if (transaction == null) {
         return OptionalLong.empty();
       }
@@ -272,6 +273,7 @@ final class TransactionState {
 
   /** Aborts the writes and the snapshot. The next statement starts afresh. */
   void discardWrites() {
+    sequences.endTransaction();
     if (transaction != null) {
       transaction.close();
     }
@@ -280,7 +282,6 @@ final class TransactionState {
     hasWrites = false;
     grantScopes = new GrantScopes();
     temporaryTables.discardChanges();
-    sequences.endTransaction();
   }
 
   void rollBack() {

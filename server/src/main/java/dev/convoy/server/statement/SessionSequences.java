@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -37,13 +36,18 @@ public final class SessionSequences implements SequenceFunctions {
   /** The sequences for which the statement may call nextval, by the argument. */
   private final Map<String, Sequence> usableSequences = new HashMap<>();
 
+  /** The sequences that the statement has locked for setval, by the argument. */
+  private final Map<String, Sequence> lockedSequences = new HashMap<>();
+
   /** The results of {@link #forkCounter} by relation id, which the statement's catalog lacks. */
   private final Map<Long, Sequence> forkedSequences = new HashMap<>();
 
-  /** The positions that the statement has read since it last changed a sequence. */
-  private final Map<Sequence, SequencePosition> readPositions = new HashMap<>();
-
   private @Nullable StatementContext statementContext;
+  private @Nullable SequenceRequests requests;
+
+  /** Set if a successful statement of the transaction may have lost a call of setval. */
+  private @Nullable SqlException finishFailure;
+
   private long lastRelationId = -1;
 
   /** The values of nextval since the start of the first open {@link Attempt}. */
@@ -100,14 +104,37 @@ public final class SessionSequences implements SequenceFunctions {
   }
 
   public synchronized void startStatement(StatementContext context) {
+    finishStatement(true);
     statementContext = context;
+    requests = new SequenceRequests(context);
     usableSequences.clear();
-    readPositions.clear();
+    lockedSequences.clear();
     forkedSequences.clear();
+  }
+
+  /** Sends the deferred requests. If that fails after a success, {@link #prepareCommit} throws. */
+  public synchronized void finishStatement(boolean hasSucceeded) {
+    try {
+      if (requests != null) {
+        requests.finish();
+      }
+    } catch (SqlException failure) {
+      finishFailure = hasSucceeded ? failure : finishFailure;
+    }
+  }
+
+  public synchronized void prepareCommit() {
+    finishStatement(true);
+    if (finishFailure != null) {
+      throw finishFailure;
+    }
   }
 
   /** Releases the catalog of the last statement. */
   public synchronized void endTransaction() {
+    finishStatement(false);
+    finishFailure = null;
+    requests = null;
     statementContext = null;
     discardReturnedValues();
   }
@@ -147,21 +174,23 @@ public final class SessionSequences implements SequenceFunctions {
 
   private StatementContext getContext() {
     if (statementContext == null) {
-      throw SqlException.createUnsupported("a sequence function outside a query or write");
+      throw createMissingStatement();
     }
     return statementContext;
   }
 
-  private void checkCancellation() {
-    getContext().session().getCanceller().checkCancellation();
+  private SequenceRequests getRequests() {
+    if (requests == null) {
+      throw createMissingStatement();
+    }
+    return requests;
   }
 
-  private Sequences getCounters() {
-    return getContext().node().cluster().getSequences();
+  private static SqlException createMissingStatement() {
+    return SqlException.createUnsupported("a sequence function outside a query or write");
   }
 
   private long allocateValue(SequenceCheck check, String name) {
-    readPositions.clear();
     Sequence sequence = usableSequences.get(name);
     if (sequence == null) {
       getContext().settings().checkNotReadOnly();
@@ -172,11 +201,7 @@ public final class SessionSequences implements SequenceFunctions {
     long value =
         returned != null && !returned.isEmpty()
             ? returned.removeFirst()
-            : getCounters()
-                .allocateValue(
-                    sequence,
-                    getContext().transaction().getLocks()::requireHeldLocks,
-                    this::checkCancellation);
+            : getRequests().allocateValue(sequence);
     if (attemptCount > 0) {
       draws.add(
           new Draw(sequence, value, valuesByRelationId.get(sequence.relationId()), lastRelationId));
@@ -242,9 +267,9 @@ public final class SessionSequences implements SequenceFunctions {
 
   private long setValue(SequenceCheck check, String name, SequencePosition position) {
     getContext().settings().checkNotReadOnly();
-    Sequence sequence =
-        lockSequence(name, getSequence(check, name, Privilege.UPDATE, Privilege.UPDATE));
-    readPositions.clear();
+    Sequence permitted = getSequence(check, name, Privilege.UPDATE, Privilege.UPDATE);
+    Sequence locked = lockedSequences.computeIfAbsent(name, _ -> lockSequence(name, permitted));
+    Sequence sequence = forkedSequences.getOrDefault(locked.relationId(), locked);
     SequenceOptions options = sequence.options();
     if (!options.containsValue(position.lastValue())) {
       throw new SqlException(
@@ -255,12 +280,9 @@ public final class SessionSequences implements SequenceFunctions {
     }
     discardReturnedValues();
     TableLocks locks = getContext().transaction().getLocks();
-    getCounters()
+    getRequests()
         .setPosition(
-            locks.sharesCommittedCounter(sequence) ? forkCounter(sequence) : sequence,
-            position,
-            this::checkCancellation);
-    locks.requireHeldLocks();
+            locks.sharesCommittedCounter(sequence) ? forkCounter(sequence) : sequence, position);
     if (position.isCalled()) {
       valuesByRelationId.put(sequence.relationId(), position.lastValue());
     }
@@ -269,9 +291,8 @@ public final class SessionSequences implements SequenceFunctions {
 
   private SequencePosition readPosition(SequenceCheck check, String name) {
     Sequence sequence = getSequence(check, name, Privilege.SELECT, Privilege.USAGE);
-    return readPositions.computeIfAbsent(
-        forkedSequences.getOrDefault(sequence.relationId(), sequence),
-        current -> getCounters().readPosition(current, this::checkCancellation));
+    return getRequests()
+        .readPosition(forkedSequences.getOrDefault(sequence.relationId(), sequence));
   }
 
   /** Raises 42501 unless the role has one of the two privileges. */
