@@ -11,10 +11,6 @@ a cast to `time[]`, the classes `upper` and `lower`, the empty JSON path, and a 
 | Version 2 stays current unless its text may have such an operation | Chosen (`PredicateVersions`). Each write of such an index matches its predicate's text; not measured. |
 
 Queries ignore an index with such an operation unless it was created at cluster version 5, and it receives the deletes of all rows.
+Below that version, a new node [refuses to add rows to it](../../fixes/storage/predicate_of_two_releases_rollout-1.md).
 
-## Changes that were left out
-
-PostgreSQL fixes the collation of a body after `RETURN` at its definition (user-9), and gives `VALUE` in a domain's check the collation of the base type (values-6).
-The manual of 0.3.0 says that an expression has `"C.utf8"` if an operand does, and checks were written for that: `VALUE ~ '^[[:alpha:]]+$'` has admitted `München`.
-Under PostgreSQL's rule those rows could be neither updated nor restored. A correction must therefore tell old definitions from new ones, in the catalog and in both kinds of backup.
-It was not attempted.
+The corrections of user-9 and values-6 apply [only to new definitions](meaning_of_stored_definitions.md).

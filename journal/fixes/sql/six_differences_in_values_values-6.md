@@ -7,8 +7,8 @@ Found by independent test, values-6.
 **Cause.** Each rule was missing.
 
 **Fix.** `DomainArrays` converts the untyped arguments of the array functions and operators, if the array is a column or a cast. The next four are corrected where they arose.
-The collation of `VALUE` stays [open](../../decisions/sql/predicate_version_3.md#changes-that-were-left-out).
+A [new check](../../decisions/sql/meaning_of_stored_definitions.md) is stored with the collation of the base type on each `VALUE`, which `pg_get_constraintdef` shows.
 
-**Test.** `rare_values.slt`; `json_row_functions.slt`; `known-issues/values-6_collation_in_domain_check.slt`.
+**Test.** `rare_values.slt`; `json_row_functions.slt`; `definition_collations.slt`; `BackupFidelityTest`.
 
 **Cost.** The result of a function changes: see [the predicate version](../../decisions/sql/predicate_version_3.md).

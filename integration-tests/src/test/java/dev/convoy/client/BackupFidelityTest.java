@@ -78,6 +78,24 @@ class BackupFidelityTest {
   }
 
   @Test
+  void restoresTheCollationsAndRowResultsOfOldAndNewDefinitions() throws Exception {
+    client.execute("CREATE SCHEMA geography; SET search_path = geography");
+    String definitions =
+        """
+        CREATE DOMAIN %1$s_name AS text COLLATE "C.utf8" CHECK (upper(VALUE) = '%2$s');
+        CREATE TABLE %1$s_towns AS SELECT 'ås'::%1$s_name AS name;
+        CREATE FUNCTION %1$s_upper(name text) RETURNS text RETURN upper(name);
+        CREATE FUNCTION %1$s_list() RETURNS SETOF %1$s_towns LANGUAGE sql AS 'TABLE %1$s_towns'""";
+    client.execute(
+        "SET convoy.keep_argument_collation = on; " + definitions.formatted("old", "ÅS"));
+    client.execute("RESET convoy.keep_argument_collation; " + definitions.formatted("new", "åS"));
+    String query =
+        "SELECT old_upper(name), new_upper(name), name::old_name, to_jsonb(town) FROM new_list() town";
+    assertThat(client.queryRows(query)).containsExactly("ÅS|åS|ås|{\"name\": \"ås\"}");
+    assertRestoredEqual(query);
+  }
+
+  @Test
   void restoresDefinitionsThatOnlyAlterTableAccepts() throws Exception {
     client.execute(
         """

@@ -32,6 +32,7 @@ class Format4Test {
       try (SqlClient client = cluster.connectAs(1, "convoy")) {
         assertThat(client.queryValue("SELECT state FROM convoy.subscriptions"))
             .isEqualTo("disabled");
+        checkRulesBeforeFinalization(client);
       }
     }
   }
@@ -45,6 +46,18 @@ class Format4Test {
       Format4Fixture.runCommand(cluster, "restore", "--" + option + "=" + directory);
       checkDatabase(cluster);
     }
+  }
+
+  /** A node of release 0.3.0 may still join, so no definition may have another meaning there. */
+  private static void checkRulesBeforeFinalization(SqlClient client) throws SQLException {
+    client.execute(
+        "SET search_path = public; CREATE FUNCTION fold_name(name text) RETURNS text RETURN lower(name)");
+    assertThat(client.queryValue("SELECT fold_name('ÅS' COLLATE \"C.utf8\")")).isEqualTo("ås");
+    client.assertFails(
+        "55000", "CREATE FUNCTION get_one(OUT n integer) SET convoy.returns_row = on RETURN 1");
+    client.assertFails(
+        "55000",
+        "CREATE TABLE towns (id integer, name text); CREATE INDEX ON towns (id) WHERE name ~ '[[:upper:]]'");
   }
 
   private static void checkDatabase(TestCluster cluster) throws IOException, SQLException {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds CREATE FUNCTION. */
 final class FunctionBuilder {
@@ -33,6 +34,8 @@ final class FunctionBuilder {
     String volatility = "VOLATILE";
     String searchPath = null;
     String fallbackSearchPath = null;
+    boolean hasFixedCollation = false;
+    boolean returnsRow = false;
     for (PostgresParser.FunctionOptionContext option : context.functionOption()) {
       String words = Lexemes.getKeywords(option);
       if (option.AS() != null && querySql == null) {
@@ -43,14 +46,16 @@ final class FunctionBuilder {
         isStrict = true;
       } else if (words.matches("IMMUTABLE|STABLE|VOLATILE")) {
         volatility = words;
-      } else if (option.SET() != null
-          && OptionBuilder.buildSetting(option.setting(), true).name().equals("search_path")) {
-        searchPath = OptionBuilder.buildSetting(option.setting(), true).value();
-      } else if (option.SET() != null
-          && OptionBuilder.buildSetting(option.setting(), true)
-              .name()
-              .equals(Statement.CreateFunction.FALLBACK_PATH_SETTING)) {
-        fallbackSearchPath = OptionBuilder.buildSetting(option.setting(), true).value();
+      } else if (isSetting(option, "search_path")) {
+        searchPath = getSettingValue(option);
+      } else if (isSetting(option, Statement.CreateFunction.FALLBACK_PATH_SETTING)) {
+        fallbackSearchPath = getSettingValue(option);
+      } else if (isSetting(option, Statement.CreateFunction.ARGUMENT_COLLATION_SETTING)
+          && "off".equals(getSettingValue(option))) {
+        hasFixedCollation = true;
+      } else if (isSetting(option, Statement.CreateFunction.ROW_RESULT_SETTING)
+          && "on".equals(getSettingValue(option))) {
+        returnsRow = true;
       } else if (!IGNORED_OPTION.matcher(words).matches()) {
         throw SqlException.createUnsupported(
             "CREATE FUNCTION with " + Lexemes.getSourceText(option));
@@ -78,7 +83,18 @@ final class FunctionBuilder {
         volatility,
         hasStandardBody,
         searchPath,
-        fallbackSearchPath);
+        fallbackSearchPath,
+        hasFixedCollation,
+        returnsRow);
+  }
+
+  private static boolean isSetting(PostgresParser.FunctionOptionContext option, String name) {
+    return option.SET() != null
+        && OptionBuilder.buildSetting(option.setting(), true).name().equals(name);
+  }
+
+  private static @Nullable String getSettingValue(PostgresParser.FunctionOptionContext option) {
+    return OptionBuilder.buildSetting(option.setting(), true).value();
   }
 
   private static List<ColumnDefinition> buildParameters(

@@ -217,6 +217,11 @@ public final class SqlParser {
    * unqualified name from {@code renamer} for each column reference.
    */
   public static String renameColumns(String sql, UnaryOperator<String> renamer) {
+    return replaceColumns(sql, name -> StringFunctions.quoteIdentifier(renamer.apply(name)));
+  }
+
+  /** As {@link #renameColumns}, but {@code replacer} returns SQL text. */
+  public static String replaceColumns(String sql, UnaryOperator<String> replacer) {
     ParserRuleContext tree = parseExpressionTree(sql);
     return replaceRanges(
         sql,
@@ -225,7 +230,7 @@ public final class SqlParser {
         name -> {
           Interval range = getRange(name);
           return QueryRenamer.getSeparator(tree, range.a - 1)
-              + StringFunctions.quoteIdentifier(renamer.apply(Lexemes.getTokenName(name.getStop())))
+              + replacer.apply(Lexemes.getTokenName(name.getStop()))
               + QueryRenamer.getSeparator(tree, range.b + 1);
         });
   }

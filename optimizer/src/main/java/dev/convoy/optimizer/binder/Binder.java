@@ -52,6 +52,7 @@ public final class Binder {
   private final EvaluationContext evaluation;
   private final SqlFunctionProvider functions;
   private final Consumer<String> usageCheck;
+  private final DefinitionRules definitionRules;
 
   public Binder(Catalog catalog, EvaluationContext evaluation, SqlFunctionProvider functions) {
     this(catalog, SearchPath.DEFAULT, evaluation, functions);
@@ -62,7 +63,7 @@ public final class Binder {
       SearchPath searchPath,
       EvaluationContext evaluation,
       SqlFunctionProvider functions) {
-    this(catalog, searchPath, evaluation, functions, _ -> {});
+    this(catalog, searchPath, evaluation, functions, _ -> {}, DefinitionRules.DEFAULT);
   }
 
   /**
@@ -74,7 +75,9 @@ public final class Binder {
       SearchPath searchPath,
       EvaluationContext evaluation,
       SqlFunctionProvider functions,
-      Consumer<String> usageCheck) {
+      Consumer<String> usageCheck,
+      DefinitionRules definitionRules) {
+    this.definitionRules = definitionRules;
     this.usageCheck = usageCheck;
     this.searchPath = searchPath;
     this.catalog = catalog;
@@ -348,6 +351,7 @@ public final class Binder {
   private BindingContext createContext(Parameters parameters) {
     BindingContext context = new BindingContext(catalog, evaluation, functions, parameters);
     context.searchPath = searchPath;
+    context.definitionRules = definitionRules;
     return context;
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.catalog.Catalog;
@@ -86,6 +87,10 @@ final class BindingContext {
   /** The results of functions in FROM that have no other column, by identity. */
   final Set<Namespace.Field> scalarFields = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The calls in FROM of a user's function that returns rows, by identity. */
+  final Set<FromItem.TableFunction> rowFunctions =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** For each {@code *}, its columns among {@link #systemFields}, until a view names them. */
   final List<List<Column>> systemStars = new ArrayList<>();
 
@@ -135,6 +140,8 @@ final class BindingContext {
   final Set<String> expandedPolicies = new HashSet<>();
 
   SearchPath searchPath = SearchPath.DEFAULT;
+
+  DefinitionRules definitionRules = DefinitionRules.DEFAULT;
 
   /** The innermost view that is being expanded. */
   @Nullable ViewDescriptor enclosingView;

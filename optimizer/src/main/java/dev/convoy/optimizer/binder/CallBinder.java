@@ -155,6 +155,10 @@ final class CallBinder {
   }
 
   private Expression inlineFunction(FunctionInvocation call) {
+    if (call.function().returnsRow()) {
+      throw SqlException.createUnsupported(
+          "calling " + call.function().functionName() + ", which returns rows, outside FROM");
+    }
     Expression value = new FunctionInliner(scope).bindValue(call);
     return call.function().returnsSet() ? bindSetCall("unnest", List.of(value)) : value;
   }

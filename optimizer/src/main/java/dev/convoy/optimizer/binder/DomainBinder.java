@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import com.google.common.collect.Iterables;
+import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.Statement;
@@ -15,11 +16,13 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.types.Collation;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.function.StringFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -147,16 +150,16 @@ record DomainBinder(BindingContext context) {
       case TableChange.AddConstraint(ConstraintDefinition.Check check) ->
           checks.addCheck(
               table,
-              check.name() != null
-                  ? check
-                  : new ConstraintDefinition.Check(
-                      IndexBinder.generateName(
+              new ConstraintDefinition.Check(
+                  check.name() != null
+                      ? check.name()
+                      : IndexBinder.generateName(
                           domain.name(),
                           List.of(),
                           "_check",
                           name -> checks.findConstraint(name).isPresent()),
-                      check.conditionSql(),
-                      check.isValidated()));
+                  applyBaseCollation(value, check.conditionSql()),
+                  check.isValidated()));
       case TableChange.RenameConstraint(String name, String newName) ->
           checks.renameConstraint(table, name, newName);
       case TableChange.ValidateConstraint(String name) -> checks.validateConstraint(table, name);
@@ -168,6 +171,29 @@ record DomainBinder(BindingContext context) {
       default -> throw createInvalidClause();
     }
     return domain.withRules(value, checks.listChecks());
+  }
+
+  /**
+   * A stored check is bound with the collation of its domain, whereas PostgreSQL gives VALUE that
+   * of the base type. COALESCE keeps that collation from overriding those of other operands.
+   */
+  private String applyBaseCollation(ColumnDescriptor value, String conditionSql) {
+    Collation collation =
+        DomainDescriptor.findDomain(context.catalog, value)
+            .map(base -> base.value().type().getScalarType().collation())
+            .orElse(null);
+    if (collation == value.type().getScalarType().collation()
+        || context.definitionRules.keepsArgumentCollation()
+        || RowExpressions.containsQuery(SqlParser.parseExpression(conditionSql))) {
+      return conditionSql;
+    }
+    return SqlParser.replaceColumns(
+        conditionSql,
+        name ->
+            "(COALESCE(%s COLLATE \"%s\"))"
+                .formatted(
+                    StringFunctions.quoteIdentifier(name),
+                    collation == null ? "C" : collation.getSqlName()));
   }
 
   private String findInheritedDefault(ColumnDescriptor value) {

@@ -104,7 +104,9 @@ final class FromBinder {
                 bindFunction(function, lateralScope.createBlock()),
                 function.call().name(),
                 function.alias());
-        if (source.namespace().fields().size() == 1 && function.columnTypes().isEmpty()) {
+        if (source.namespace().fields().size() == 1
+            && function.columnTypes().isEmpty()
+            && !context.rowFunctions.contains(function)) {
           context.scalarFields.addAll(source.namespace().fields());
         }
         yield source;

@@ -18,11 +18,13 @@ import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE FUNCTION, and resolves the function that a DDL statement names. */
 record FunctionBinder(BindingContext context) {
@@ -42,13 +44,14 @@ record FunctionBinder(BindingContext context) {
       // A caller's temporary table must not hide a table of the body.
       schemas = ImmutableLists.concatenate(schemas, List.of(QualifiedName.TEMPORARY_SCHEMA));
     }
+    List<ColumnDescriptor> results = bindResults(create);
     FunctionDescriptor function =
         new FunctionDescriptor(
             0,
             new ObjectBinder(context).getPermanentSchema(create.name()),
             create.name().name(),
             requireDistinctNames(parameters),
-            requireDistinctNames(bindResults(create)),
+            requireDistinctNames(results),
             create.returnsSet(),
             new FunctionDescriptor.Body(
                 create.querySql(),
@@ -56,7 +59,8 @@ record FunctionBinder(BindingContext context) {
                 create.volatility(),
                 schemas,
                 create.hasStandardBody() || create.searchPath() != null,
-                null));
+                null,
+                selectTraits(create, parameters, results)));
     if (create.hasStandardBody()) {
       function = tryNormalizeBody(function);
     }
@@ -70,6 +74,30 @@ record FunctionBinder(BindingContext context) {
     checkReplacement(previous, function);
     checkCapturedCalls(previous, function);
     return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
+  }
+
+  private FunctionDescriptor.@Nullable Traits selectTraits(
+      Statement.CreateFunction create,
+      List<ColumnDescriptor> parameters,
+      List<ColumnDescriptor> results) {
+    DefinitionRules rules = context.definitionRules;
+    if (create.hasFixedCollation() || create.returnsRow()) {
+      rules
+          .clusterVersion()
+          .requireAtLeast(ClusterVersion.V5, "this definition of function " + create.name());
+    }
+    boolean hasFixedCollation =
+        (create.hasFixedCollation()
+                || (create.hasStandardBody() && !rules.keepsArgumentCollation()))
+            && parameters.stream().anyMatch(parameter -> parameter.type().isCollatable());
+    // Without OUT parameters, only the columns of a table have names.
+    boolean returnsRow =
+        results.size() == 1
+            && !results.getFirst().name().isEmpty()
+            && (create.returnsRow() || create.outputs().isEmpty());
+    return (hasFixedCollation || returnsRow) && rules.clusterVersion().isAtLeast(ClusterVersion.V5)
+        ? new FunctionDescriptor.Traits(hasFixedCollation, returnsRow)
+        : null;
   }
 
   /**
@@ -114,8 +142,13 @@ record FunctionBinder(BindingContext context) {
     }
   }
 
-  private static void checkReplacement(FunctionDescriptor previous, FunctionDescriptor function) {
+  private void checkReplacement(FunctionDescriptor previous, FunctionDescriptor function) {
+    // Release 0.3.0 has stored the row of a table with one column as a scalar.
+    boolean changesRowResult =
+        previous.returnsRow() != function.returnsRow()
+            && (previous.returnsRow() || hasDependents(previous));
     if (!previous.results().equals(function.results())
+        || changesRowResult
         || previous.returnsSet() != function.returnsSet()) {
       throw createInvalidDefinition("cannot change return type of existing function");
     }

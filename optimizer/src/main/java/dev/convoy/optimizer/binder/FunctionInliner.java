@@ -61,10 +61,6 @@ record FunctionInliner(Scope scope) {
   Expression bindValue(FunctionInvocation call) {
     BindingContext context = scope.context();
     FunctionDescriptor function = call.function();
-    if (function.results().size() > 1) {
-      throw SqlException.createUnsupported(
-          "calling " + function.functionName() + ", which returns several columns, outside FROM");
-    }
     Query query = parseBody(function);
     Term term = function.returnsSet() ? null : findPlainTerm(query);
     Expression value =
@@ -72,7 +68,7 @@ record FunctionInliner(Scope scope) {
             call,
             body -> {
               if (term != null) {
-                return bindPlainTerm(function, body, term);
+                return bindPlainTerm(call, body, term);
               }
               Relation rows = bindRows(call, body, query);
               return function.returnsSet()
@@ -143,6 +139,9 @@ record FunctionInliner(Scope scope) {
           "a column definition list is redundant for function " + item.call().name());
     }
     FunctionDescriptor function = call.function();
+    if (function.returnsRow()) {
+      context.rowFunctions.add(item);
+    }
     List<String> names =
         function.results().stream()
             .map(
@@ -218,7 +217,7 @@ record FunctionInliner(Scope scope) {
                     Object _ =
                         term == null
                             ? bindRows(call, body, query)
-                            : bindPlainTerm(function, body, term);
+                            : bindPlainTerm(call, body, term);
                   });
           return function.withBody(
               sql,
@@ -227,8 +226,8 @@ record FunctionInliner(Scope scope) {
         });
   }
 
-  private Expression bindPlainTerm(FunctionDescriptor function, Scope body, Term term) {
-    return convertResult(function, body.enterClause(Clause.VALUES).bindTerm(term), 0);
+  private Expression bindPlainTerm(FunctionInvocation call, Scope body, Term term) {
+    return convertResult(call, body.enterClause(Clause.VALUES).bindTerm(term), 0);
   }
 
   private Relation bindTable(FunctionInvocation call) {
@@ -266,13 +265,13 @@ record FunctionInliner(Scope scope) {
         IntStream.range(0, rows.values().size())
             .mapToObj(
                 index ->
-                    builder.prepareExpression(
-                        convertResult(function, rows.values().get(index), index)))
+                    builder.prepareExpression(convertResult(call, rows.values().get(index), index)))
             .toList();
     return rows.withPlan(builder.getPlan()).withValues(values).projectValues(context);
   }
 
-  private Expression convertResult(FunctionDescriptor function, Expression value, int index) {
+  private Expression convertResult(FunctionInvocation call, Expression value, int index) {
+    FunctionDescriptor function = call.function();
     ColumnDescriptor result = function.results().get(index);
     if (!TypeCoercion.canCoerce(value.type(), result.type(), CoercionContext.ASSIGNMENT)) {
       throw createMismatch(function, value.type() + " instead of " + result.type());
@@ -283,7 +282,7 @@ record FunctionInliner(Scope scope) {
                 .context()
                 .coerce(
                     value,
-                    result.type().inheritCollation(value.type()),
+                    call.inheritCollation(result.type().inheritCollation(value.type())),
                     CoercionContext.ASSIGNMENT),
             result);
   }
@@ -345,7 +344,8 @@ record FunctionInliner(Scope scope) {
                             function.findBoundBody().orElse(null),
                             () ->
                                 binding.apply(
-                                    Scope.createFunctionBody(context, call.arguments())))));
+                                    Scope.createFunctionBody(
+                                        context, call.listParameterValues(context))))));
     context.enclosingFunctions.removeLast();
     context.enclosingView = outerView;
     context.readingView = outerReadingView;

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Streams;
 import dev.convoy.parser.NameQualifier.CallTarget;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
@@ -211,5 +212,31 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
         ? Expressions.createConjunction(
             arguments.stream().<Expression>map(argument -> new Not(new IsNull(argument))).toList())
         : Constant.TRUE;
+  }
+
+  /** Returns the values that the parameters have in the body. */
+  List<Expression> listParameterValues(BindingContext context) {
+    if (!function.hasFixedCollation()) {
+      return arguments;
+    }
+    return Streams.zip(
+            arguments.stream(),
+            function.parameters().stream(),
+            (argument, parameter) ->
+                context.coerce(
+                    argument,
+                    argument.type().withCollation(parameter.type().getScalarType().collation())))
+        .toList();
+  }
+
+  /** A scalar result has the collation of the arguments, even if the body does not see it. */
+  SqlType inheritCollation(SqlType resultType) {
+    SqlType type = resultType;
+    if (function.hasFixedCollation() && !function.returnsRow()) {
+      for (Expression argument : arguments) {
+        type = type.inheritCollation(argument.type());
+      }
+    }
+    return type;
   }
 }

@@ -157,7 +157,10 @@ public sealed interface Statement {
   /** ALTER DOMAIN, as a change of a column called value. */
   record AlterDomain(QualifiedName name, TableChange change) implements Bindable {}
 
-  /** CREATE FUNCTION. {@code resultType} is null without RETURNS, and with RETURNS TABLE. */
+  /**
+   * CREATE FUNCTION. {@code resultType} is null without RETURNS, and with RETURNS TABLE. The last
+   * two components are true if the statement has the SET option with which a backup states them.
+   */
   record CreateFunction(
       QualifiedName name,
       boolean orReplace,
@@ -170,10 +173,18 @@ public sealed interface Statement {
       String volatility,
       boolean hasStandardBody,
       @Nullable String searchPath,
-      @Nullable String fallbackSearchPath)
+      @Nullable String fallbackSearchPath,
+      boolean hasFixedCollation,
+      boolean returnsRow)
       implements Bindable {
     /** Names the schemas that a quoted body searches after those of its caller. */
     public static final String FALLBACK_PATH_SETTING = "convoy.fallback_search_path";
+
+    /** If off, the parameters have the collation of their type, whatever the arguments have. */
+    public static final String ARGUMENT_COLLATION_SETTING = "convoy.keep_argument_collation";
+
+    /** If on, the only output column is a field of a row, and not the result itself. */
+    public static final String ROW_RESULT_SETTING = "convoy.returns_row";
   }
 
   /** CREATE MATERIALIZED VIEW. */

@@ -3,6 +3,7 @@ package dev.convoy.plan.catalog;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.Tag;
 import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.types.io.Appended;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -32,6 +33,7 @@ public record FunctionDescriptor(
    * @param searchedSchemas the search path of the definition. Unless {@code hasFixedPath}, the
    *     caller's path precedes it.
    * @param binding null if the text is bound by name at each call; otherwise it is normalized
+   * @param traits null if none applies, as is the case below cluster version 5
    */
   @Tag("FunctionBody")
   public record Body(
@@ -40,7 +42,26 @@ public record FunctionDescriptor(
       String volatility,
       List<String> searchedSchemas,
       boolean hasFixedPath,
-      @Nullable Binding binding) {}
+      @Nullable Binding binding,
+      @Appended @Nullable Traits traits) {}
+
+  /**
+   * The rules of PostgreSQL that a function of release 0.3.0 does not follow.
+   *
+   * @param hasFixedCollation whether the parameters have the collation of their type in the body
+   * @param returnsRow whether the only result column is a field of a row
+   */
+  @Tag("FunctionTraits")
+  public record Traits(boolean hasFixedCollation, boolean returnsRow) {}
+
+  public boolean hasFixedCollation() {
+    return body.traits() != null && body.traits().hasFixedCollation();
+  }
+
+  /** Returns whether a result is a row, as opposed to a scalar. */
+  public boolean returnsRow() {
+    return results.size() > 1 || (body.traits() != null && body.traits().returnsRow());
+  }
 
   /** What the names in a body denote, as for the query of a view. */
   @Tag("FunctionBinding")
@@ -60,7 +81,8 @@ public record FunctionDescriptor(
             body.volatility(),
             body.searchedSchemas(),
             body.hasFixedPath(),
-            binding));
+            binding,
+            body.traits()));
   }
 
   /** Returns the body in the form of a view's query, unless it is bound by name at each call. */

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.optimizer.binder.Binder;
+import dev.convoy.optimizer.binder.DefinitionRules;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
@@ -77,7 +78,8 @@ record StatementContexts(
               searchPath,
               evaluation,
               new SystemFunctions(activity, transactions.getSettings(), snapshot, () -> searchPath),
-              authorizer::checkUsage));
+              authorizer::checkUsage,
+              DefinitionRules.DEFAULT));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.server.settings;
 
 import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -32,6 +33,8 @@ public enum Setting {
   ALLOW_LARGE_ROWS("convoy.allow_large_rows", "off", Setting::normalizeBoolean),
   ALLOW_LONG_NAMES("convoy.allow_long_names", "off", Setting::normalizeBoolean),
   ALLOW_OUT_OF_RANGE_TIMES("convoy.allow_out_of_range_times", "off", Setting::normalizeBoolean),
+  KEEP_ARGUMENT_COLLATION(
+      Statement.CreateFunction.ARGUMENT_COLLATION_SETTING, "off", Setting::normalizeBoolean),
   RESTORE_MARKS_TABLES("convoy.restore_marks_tables", "off", Setting::normalizeBoolean),
   RESTORE_OWN_SETTINGS("convoy.restore_own_settings", "off", Setting::normalizeBoolean),
   RESTORE_MATERIALIZED_VIEWS("convoy.restore_materialized_views", "off", Setting::normalizeBoolean),
@@ -40,6 +43,7 @@ public enum Setting {
   FALSE_DISTINCT_COUNT("convoy.false_distinct_count", "0", Units.COUNT::normalize),
   FALSE_NODE_COUNT("convoy.false_node_count", "0", Units.COUNT::normalize),
   COST_NOISE_SEED("convoy.cost_noise_seed", "0", Units.COUNT::normalize),
+  VERIFY_PLANS("convoy.verify_plans", "off", Setting::normalizeBoolean),
   STATEMENT_TIMEOUT("statement_timeout", "0", Units.MILLISECONDS::normalize),
   LOCK_TIMEOUT("lock_timeout", "0", Units.MILLISECONDS::normalize),
   TRANSACTION_TIMEOUT("transaction_timeout", "0", onlyMatching("0", "0")),

@@ -8,6 +8,7 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.DefinitionRules;
 import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.StoredViews;
@@ -220,7 +221,13 @@ public record StatementContext(
 
   public Binder createBinder() {
     return new Binder(
-        getCatalog(), getSearchPath(), evaluation, getSystemFunctions(), authorizer::checkUsage);
+        getCatalog(),
+        getSearchPath(),
+        evaluation,
+        getSystemFunctions(),
+        authorizer::checkUsage,
+        new DefinitionRules(
+            snapshot.getClusterVersion(), settings().isEnabled(Setting.KEEP_ARGUMENT_COLLATION)));
   }
 
   /** As {@link #callInSlices}, and counts the time as planning. */

@@ -47,7 +47,7 @@ record TypeFormatter(Catalog catalog) {
       case DomainDescriptor domain -> formatDomain(domain);
       // The body may read relations that are created later.
       case FunctionDescriptor function ->
-          "SET check_function_bodies = off; " + formatFunction(function, "CREATE");
+          "SET check_function_bodies = off; " + formatFunction(function, "CREATE", true);
     };
   }
 
@@ -72,7 +72,8 @@ record TypeFormatter(Catalog catalog) {
             .collect(Collectors.joining());
   }
 
-  String formatFunction(FunctionDescriptor function, String command) {
+  /** {@code isRestored} means that the session keeps the argument collations by default. */
+  String formatFunction(FunctionDescriptor function, String command, boolean isRestored) {
     FunctionDescriptor.Body body = function.body();
     return "%s FUNCTION %s(%s) RETURNS %s LANGUAGE sql %s%s%s %s"
         .formatted(
@@ -82,11 +83,20 @@ record TypeFormatter(Catalog catalog) {
             formatResult(function),
             body.volatility(),
             body.isStrict() ? " STRICT" : "",
-            formatSearchPath(body),
+            formatSearchPath(body) + formatTraits(function, isRestored),
             function
                 .findBoundBody()
                 .map(query -> "BEGIN ATOMIC " + StoredViews.formatBody(catalog, query) + "; END")
                 .orElseGet(() -> "AS " + SchemaFormatter.quoteLiteral(body.querySql())));
+  }
+
+  private static String formatTraits(FunctionDescriptor function, boolean isRestored) {
+    return (function.hasFixedCollation() && (isRestored || function.body().binding() == null)
+            ? " SET " + Statement.CreateFunction.ARGUMENT_COLLATION_SETTING + " = off"
+            : "")
+        + (function.returnsRow() && function.results().size() == 1
+            ? " SET " + Statement.CreateFunction.ROW_RESULT_SETTING + " = on"
+            : "");
   }
 
   /** The path of the definition must also apply where the function is restored. */

@@ -188,7 +188,7 @@ final class UserTypeRows {
     values.put("proresult", formatter.formatResult(function));
     values.put("proarguments", formatter.formatArguments(function, true));
     values.put("proidentity", formatter.formatArguments(function, false));
-    values.put("prodefinition", formatter.formatFunction(function, "CREATE OR REPLACE"));
+    values.put("prodefinition", formatter.formatFunction(function, "CREATE OR REPLACE", false));
     if (all.stream().anyMatch(parameter -> !parameter.name().isEmpty())) {
       values.put("proargnames", all.stream().map(ColumnDescriptor::name).toList());
     }

@@ -81,6 +81,7 @@ public final class RestoreCommand implements Callable<Integer> {
     client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
     client.changeSettingIfAllowed("convoy.allow_large_rows = on");
     client.execute("SET convoy.restore_materialized_views = on; SET check_function_bodies = off");
+    client.keepArgumentCollation();
     return client;
   }
 

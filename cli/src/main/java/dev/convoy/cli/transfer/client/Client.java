@@ -2,6 +2,7 @@ package dev.convoy.cli.transfer.client;
 
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -100,6 +101,20 @@ public record Client(Connection connection) implements AutoCloseable {
     } catch (SQLException failure) {
       if (!SqlState.INSUFFICIENT_PRIVILEGE.getCode().equals(failure.getSQLState())) {
         close();
+        throw failure;
+      }
+    }
+  }
+
+  /**
+   * Makes new functions and domain checks derive their collations as in release 0.3.0, whose nodes
+   * lack the setting. Call it outside a transaction block.
+   */
+  public void keepArgumentCollation() throws SQLException {
+    try {
+      execute("SET " + Setting.KEEP_ARGUMENT_COLLATION.getParameterName() + " = on");
+    } catch (SQLException failure) {
+      if (!SqlState.UNDEFINED_OBJECT.getCode().equals(failure.getSQLState())) {
         throw failure;
       }
     }

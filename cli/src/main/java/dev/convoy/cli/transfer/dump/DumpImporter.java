@@ -163,6 +163,10 @@ public final class DumpImporter {
       printOmission("the owners of all objects");
     }
     parentByPartition.values().forEach(views::addPartitionedTable);
+    if (!collation.isKept()) {
+      // The definitions have used the default collation of the source, which may know all letters.
+      client.keepArgumentCollation();
+    }
     try {
       objects.createObjects(domains, views, report);
       for (DumpedTable table : definitions.values()) {

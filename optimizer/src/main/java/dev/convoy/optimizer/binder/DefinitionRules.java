@@ -1,0 +1,14 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.types.io.ClusterVersion;
+
+/**
+ * Decides the meaning of a new function or domain check where release 0.3.0 differs from
+ * PostgreSQL. A stored definition keeps the meaning that it was created with.
+ *
+ * @param keepsArgumentCollation whether a body after RETURN takes the collation of its arguments,
+ *     and VALUE that of its domain, as in release 0.3.0
+ */
+public record DefinitionRules(ClusterVersion clusterVersion, boolean keepsArgumentCollation) {
+  public static final DefinitionRules DEFAULT = new DefinitionRules(ClusterVersion.LATEST, false);
+}
