@@ -110,7 +110,7 @@ final class RandomHiddenRowTest {
           valid_to = 'infinity', created_at = '294000-12-31 23:00' WHERE tenant = 2""");
     administrator.execute("ANALYZE");
     reader = cluster.connectAs(1, "reader");
-    reader.execute("SET app.tenant = 1");
+    reader.execute("SET app.tenant = 1; SET convoy.verify_plans = on");
   }
 
   @AfterAll

@@ -21,7 +21,9 @@ final class FailingQueryGenerator {
   }
 
   String createScript() {
-    return FailingOperation.SCRIPT + createTable("failing_outer", 8) + createTable("failing_inner", 9);
+    return FailingOperation.SCRIPT
+        + createTable("failing_outer", 8)
+        + createTable("failing_inner", 9);
   }
 
   private String createTable(String name, int unmatchedKey) {

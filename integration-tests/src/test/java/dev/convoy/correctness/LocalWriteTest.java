@@ -103,7 +103,7 @@ final class LocalWriteTest {
               "SET plan_cache_mode = force_custom_plan;" + definitions.formatted("TEMPORARY", ""));
       new SqlClient(convoy)
           .execute(
-              "DROP TABLE IF EXISTS t, pairs;"
+              "SET convoy.verify_plans = on; DROP TABLE IF EXISTS t, pairs;"
                   + definitions.formatted(
                       kind.equals("temporary") ? kind : "",
                       kind.equals("replicated") ? "WITH (distribution = 'replicated')" : ""));

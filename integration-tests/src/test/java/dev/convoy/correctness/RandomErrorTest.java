@@ -14,8 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Checks which errors generated queries raise. PostgreSQL evaluates each query with several values
- * in place of a {@link FailingOperation} that fails, and an answer must equal all of those results. The system
- * properties {@code random.firstSeed} and {@code random.queryCount} set the size of the run.
+ * in place of a {@link FailingOperation} that fails, and an answer must equal all of those results.
+ * The system properties {@code random.firstSeed} and {@code random.queryCount} set the size of the
+ * run.
  */
 final class RandomErrorTest {
   private static final int QUERIES_PER_DATA_SET = 100;
@@ -58,7 +59,9 @@ final class RandomErrorTest {
           continue;
         }
         for (String replacement : REPLACEMENTS) {
-          String referenceSql = FailingOperation.fillPlaceholders(query, seed, operation -> operation.replaceFailure(replacement));
+          String referenceSql =
+              FailingOperation.fillPlaceholders(
+                  query, seed, operation -> operation.replaceFailure(replacement));
           QueryOutcome expected = QueryOutcome.execute(reference, referenceSql).sortRows();
           if (expected.error() != null || !actual.isEquivalent(expected)) {
             mismatches.add(description + "\n" + actual.describeDifference(expected));

@@ -20,16 +20,7 @@ class RemotePlanTest {
 
   @BeforeAll
   static void startCluster() throws SQLException {
-    cluster = new TestCluster(1, 4);
-    TestCluster.runConvoy(
-            "cluster",
-            "start",
-            "--directory=" + cluster.getDirectory(),
-            "--nodes=2",
-            "--",
-            "--role=gateway",
-            "--warm-up-rounds=0")
-        .getCheckedOutput();
+    cluster = TestCluster.startWithGateway();
     // Loading the optimizer's classes would exceed the timeout of a request.
     try (var _ = createTable("loaded");
         SqlClient gateway = new SqlClient(cluster.connect(2))) {

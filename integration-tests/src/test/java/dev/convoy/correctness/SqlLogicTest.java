@@ -3,6 +3,7 @@ package dev.convoy.correctness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.PlanVariant;
+import dev.convoy.testing.QueryOutcome;
 import dev.convoy.testing.Resources;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -12,6 +13,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /**
  * Runs the recorded subquery cases under every plan variant on several nodes, and under every
@@ -29,23 +34,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SqlLogicTest {
   private static final Pattern CREATION = Pattern.compile("(?i)create\\s+(table|view)\\s+(\\w+)");
 
+  private static final Pattern SIDE_EFFECT =
+      Pattern.compile("(?i)nextval|setval|set_config|\\binto\\b|last_query");
+
   private static TestCluster singleShard;
+  private static TestCluster withGateway;
 
   @BeforeAll
   static void startCluster() {
     singleShard = new TestCluster(1, 1, "--replicas", "1");
+    withGateway = TestCluster.startWithGateway();
   }
 
   @AfterAll
   static void stopCluster() {
     singleShard.close();
+    withGateway.close();
   }
 
-  static Stream<Arguments> listRuns() {
+  static Stream<String> listFileNames() {
     return Stream.of(new File("src/test/resources/sqllogic").list())
         .sorted()
         .map(fileName -> fileName.replace(".slt", ""))
-        .filter(name -> name.matches(System.getProperty("sqllogic.files", ".*")))
+        .filter(name -> name.matches(System.getProperty("sqllogic.files", ".*")));
+  }
+
+  static Stream<Arguments> listRuns() {
+    return listFileNames()
         .flatMap(
             name ->
                 Stream.concat(
@@ -64,7 +79,7 @@ final class SqlLogicTest {
       throws SQLException {
     runRecords(
         name,
-        usesSingleShard,
+        usesSingleShard ? singleShard : TestCluster.getShared(),
         variant,
         (connection, record) -> record.findFailure(connection).stream().toList());
   }
@@ -79,7 +94,7 @@ final class SqlLogicTest {
     List<String> newTables = new ArrayList<>();
     runRecords(
         name,
-        false,
+        TestCluster.getShared(),
         PlanVariant.listVariants().getFirst(),
         (connection, record) -> {
           Matcher creation = CREATION.matcher(record.sql());
@@ -109,18 +124,60 @@ final class SqlLogicTest {
         });
   }
 
+  /**
+   * The first execution of a query gets a remote plan, and the next ones a reused plan. The last
+   * query also runs after each later statement, which may have outdated its plan.
+   */
+  @ParameterizedTest
+  @MethodSource("listFileNames")
+  void returnsRecordedResultsWithVerifiedPlans(String name) throws SQLException {
+    AtomicBoolean isFirstRecord = new AtomicBoolean(true);
+    AtomicReference<String> lastQuery = new AtomicReference<>();
+    runRecords(
+        name,
+        withGateway,
+        PlanVariant.listVariants().getFirst(),
+        (connection, record) -> {
+          if (isFirstRecord.getAndSet(false)) {
+            // With a custom setting, the plan of a query without parameters is reused too.
+            new SqlClient(connection)
+                .execute(
+                    "SET convoy.verify_plans = on; SET convoy.false_node_count = 32; SET test.reuses_plans = on");
+          }
+          // The views and functions of these files can call nextval.
+          if (name.contains("sequence") || !isIdle(connection)) {
+            return record.findFailure(connection).stream().toList();
+          }
+          List<String> failures = new ArrayList<>(record.findFailure(connection).stream().toList());
+          if (record.sql().matches("(?s)(SELECT|TABLE) [^;]*")
+              && !SIDE_EFFECT.matcher(record.sql()).find()) {
+            lastQuery.set(record.sql());
+            record.findFailure(connection).ifPresent(failures::add);
+          } else if (lastQuery.get() != null && isIdle(connection)) {
+            SQLException error = QueryOutcome.execute(connection, lastQuery.get()).error();
+            if (error != null && "XX000".equals(error.getSQLState())) {
+              failures.add("after line " + record.lineNumber() + ": " + error.getMessage());
+            }
+          }
+          return failures;
+        });
+  }
+
+  private static boolean isIdle(Connection connection) throws SQLException {
+    return connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE;
+  }
+
   /** Runs a record and returns its failures. */
   private interface RecordRunner {
     List<String> runRecord(Connection connection, SqlLogicRecord record) throws SQLException;
   }
 
   private static void runRecords(
-      String name, boolean usesSingleShard, PlanVariant variant, RecordRunner runner)
+      String name, TestCluster cluster, PlanVariant variant, RecordRunner runner)
       throws SQLException {
     List<SqlLogicRecord> records =
         SqlLogicRecord.parseRecords(Resources.readText("/sqllogic/" + name + ".slt"));
-    try (Connection connection =
-        (usesSingleShard ? singleShard : TestCluster.getShared()).connect(1)) {
+    try (Connection connection = cluster.connect(1)) {
       SqlClient client = new SqlClient(connection);
       client.execute(variant.toSql() + "SET statement_timeout = '2min'");
       List<String> failures = new ArrayList<>();

@@ -69,6 +69,21 @@ public final class TestCluster implements AutoCloseable {
     return shared;
   }
 
+  /** Starts the data node 1, and the gateway 2, which can plan for it. */
+  public static TestCluster startWithGateway() {
+    TestCluster cluster = new TestCluster(1, 4);
+    runConvoy(
+            "cluster",
+            "start",
+            "--directory=" + cluster.getDirectory(),
+            "--nodes=2",
+            "--",
+            "--role=gateway",
+            "--warm-up-rounds=0")
+        .getCheckedOutput();
+    return cluster;
+  }
+
   public static Map<String, String> getLauncherEnvironment() {
     return Map.of(
         "CONVOY_CLASSPATH",

@@ -8,6 +8,8 @@ import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.statement.PlanVerifier;
 import dev.convoy.server.statement.PolicySelector;
 import dev.convoy.server.statement.PreparedWrite;
 import dev.convoy.server.statement.RowWriter;
@@ -103,18 +105,12 @@ final class PreparedWrites {
     Entry entry = entries.get(key);
     if (entry != null && entry.catalog().refersTo(context.snapshot().getContents())) {
       entries.putLast(key, entry);
+      if (entry.write() != null && context.settings().isEnabled(Setting.VERIFY_PLANS)) {
+        PlanVerifier.verifyWrite(entry.write(), tryCreateWrite(parsed, key, context));
+      }
       return entry.write();
     }
-    PreparedWrite write =
-        context
-            .callBinding(
-                () ->
-                    Optional.ofNullable(
-                        PreparedWrite.tryCreate(
-                            (Statement.Bindable) parsed.statement(),
-                            key.parameterTypes(),
-                            context)))
-            .orElse(null);
+    PreparedWrite write = tryCreateWrite(parsed, key, context);
     long entryBytes =
         2L * parsed.sql().length()
             + BYTES_PER_TOKEN * (parsed.tokenCount() + parameters.size())
@@ -126,6 +122,17 @@ final class PreparedWrites {
       byteCount -= entries.pollFirstEntry().getValue().byteCount();
     }
     return write;
+  }
+
+  private static @Nullable PreparedWrite tryCreateWrite(
+      ParsedStatement parsed, Key key, StatementContext context) {
+    return context
+        .callBinding(
+            () ->
+                Optional.ofNullable(
+                    PreparedWrite.tryCreate(
+                        (Statement.Bindable) parsed.statement(), key.parameterTypes(), context)))
+        .orElse(null);
   }
 
   private void removeLastIfLarge() {

@@ -133,6 +133,12 @@ public final class PreparedWrite {
     return write;
   }
 
+  boolean hasBindingOf(PreparedWrite other) {
+    return write.table().equals(other.write.table())
+        && arguments.equals(other.arguments)
+        && write.query().plan().equals(other.write.query().plan());
+  }
+
   /** Returns false once the plan's buffers may be large. */
   public boolean isSmall() {
     return !hasHadLargeArguments && plan.isSmall();

@@ -50,6 +50,7 @@ public final class QueryRunner {
   private @Nullable PlanningBasis basis;
   private int planningRequestCount;
   private boolean isWrite;
+  private boolean usesCaches = true;
 
   public QueryRunner(StatementContext context) {
     this.context = context;
@@ -128,6 +129,12 @@ public final class QueryRunner {
   /** Opens the query of a write, which an overload delays but never refuses. */
   BatchSource openQuery(BoundQuery query) {
     isWrite = true;
+    return openRows(query);
+  }
+
+  /** Opens {@code query} without the caches of plans and of results. */
+  BatchSource openWithoutCaches(BoundQuery query) {
+    usesCaches = false;
     return openRows(query);
   }
 
@@ -224,7 +231,7 @@ public final class QueryRunner {
   }
 
   private AdaptivePlan optimizeQuery(BoundQuery query) {
-    return optimizeQuery(query, this::planWithCache);
+    return optimizeQuery(query, usesCaches ? this::planWithCache : this::searchAllPlans);
   }
 
   private AdaptivePlan optimizeQuery(
@@ -303,7 +310,7 @@ public final class QueryRunner {
     Snapshot snapshot = context.snapshot();
     OwnWriteBarrier.awaitWrites(context, plan.getCurrent().plan());
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
-    boolean isCacheEnabled = context.settings().isEnabled(Setting.ENABLE_CACHE);
+    boolean isCacheEnabled = usesCaches && context.settings().isEnabled(Setting.ENABLE_CACHE);
     // A system table is computed once, so that all of its scans agree.
     Map<Long, Batch> systemTables = new ConcurrentHashMap<>();
     QueryExecution execution =

@@ -1,19 +1,10 @@
 package dev.convoy.server.statement;
 
-import com.google.common.hash.Hashing;
-import dev.convoy.types.Interval;
 import dev.convoy.types.MemoryReservation;
-import dev.convoy.types.PhysicalType;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.types.vector.DoubleVector;
-import dev.convoy.types.vector.Vector;
-import dev.convoy.types.vector.VectorHasher;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +16,9 @@ final class ReturnedRows implements AutoCloseable {
   private static final int MAX_ROW_COUNT = 1 << 24;
 
   private final Supplier<MemoryReservation> createReservation;
+  private final RowHasher hasher = new RowHasher();
   private @Nullable MemoryReservation reservation;
   private long[] hashes = new long[0];
-  private long[] columnHashes = new long[0];
   private int rowCount;
   private boolean isRecording = true;
   private boolean hasUnrecordedRows;
@@ -63,7 +54,7 @@ final class ReturnedRows implements AutoCloseable {
       hasUnrecordedRows = true;
       return batch;
     }
-    long[] rowHashes = hashRows(batch);
+    long[] rowHashes = hasher.hashRows(batch);
     int[] newRows = new int[batch.getRowCount()];
     int newRowCount = 0;
     for (int row = 0; row < batch.getRowCount(); row++) {
@@ -79,51 +70,6 @@ final class ReturnedRows implements AutoCloseable {
     BatchBuilder builder = new BatchBuilder(batch.getTypes());
     builder.appendSelected(batch, newRows, 0, newRowCount);
     return builder.toBatch();
-  }
-
-  private long[] hashRows(Batch batch) {
-    long[] rowHashes = new long[batch.getRowCount()];
-    if (columnHashes.length < rowHashes.length) {
-      columnHashes = new long[rowHashes.length];
-    }
-    for (int column = 0; column < batch.getColumnCount(); column++) {
-      VectorHasher.hashVector(batch.getVector(column), columnHashes);
-      addRepresentation(batch.getVector(column));
-      for (int row = 0; row < rowHashes.length; row++) {
-        rowHashes[row] =
-            VectorHasher.hashLong(VectorHasher.combineHashes(rowHashes[row], columnHashes[row]));
-      }
-    }
-    return rowHashes;
-  }
-
-  /** Separates the values to which {@link VectorHasher} gives one hash, such as 1.0 and 1.00. */
-  private void addRepresentation(Vector vector) {
-    SqlType type = vector.getType();
-    PhysicalType physicalType = type.getPhysicalType();
-    if (physicalType == PhysicalType.LONG || physicalType == PhysicalType.TEXT) {
-      return;
-    }
-    for (int row = 0; row < vector.getRowCount(); row++) {
-      if (!vector.isNull(row)) {
-        columnHashes[row] +=
-            switch (vector) {
-              case DoubleVector doubles -> Double.doubleToLongBits(doubles.getValues()[row]);
-              default -> hashRepresentation(vector.getValue(row));
-            };
-      }
-    }
-  }
-
-  private static long hashRepresentation(@Nullable Object value) {
-    return switch (value) {
-      case Double number -> Double.doubleToLongBits(number);
-      case BigDecimal decimal -> decimal.hashCode();
-      case Interval interval -> interval.hashCode();
-      case UUID _ -> 0;
-      case null, default ->
-          Hashing.farmHashFingerprint64().hashUnencodedChars(String.valueOf(value)).asLong();
-    };
   }
 
   /** Among equal hashes the matched ones come first, so a binary search finds the next one. */

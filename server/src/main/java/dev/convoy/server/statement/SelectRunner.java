@@ -11,6 +11,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.server.activity.Phase;
+import dev.convoy.server.settings.Setting;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -49,6 +50,12 @@ public final class SelectRunner {
     }
     Supplier<BoundQuery> query =
         Suppliers.memoize(() -> (BoundQuery) context.bindStatement(statement, parameters));
+    return context.settings().isEnabled(Setting.VERIFY_PLANS)
+        ? PlanVerifier.verifySelect(context, query, () -> runAnyPlan(context, query))
+        : runAnyPlan(context, query);
+  }
+
+  private StatementResult.Rows runAnyPlan(StatementContext context, Supplier<BoundQuery> query) {
     QueryRunner runner = new QueryRunner(context);
     Optional<RemotePlan> prepared =
         context
