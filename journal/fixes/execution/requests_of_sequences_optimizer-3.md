@@ -7,7 +7,8 @@ Found by independent test, optimizer-3.
 **Cause.** A block held at most 1/1,024 of the remaining values, each `setval` was a log entry, and the counters saw only the query's own messages.
 
 **Fix.** [`SequenceRequests`](../../decisions/catalog/bounded_sequence_requests.md) bounds and counts the requests of a statement for each sequence.
-Its test showed a wrong answer too: `setval('s', nextval('s') + 1)` made all calls of `nextval` for a batch before the first `setval`. Like `currval` there, that now raises `0A000`. Calls whose sequence is no literal are not checked.
+Its test showed a wrong answer too: `setval('s', nextval('s') + 1)` made all calls of `nextval` for a batch before the first `setval`. Like `currval` there, that now raises `0A000`.
+Calls whose sequence is no literal stay open (optimizer-3b): refusing them would withdraw `SELECT setval(oid, nextval(oid)) FROM pg_class`, and a fix needs evaluation row by row, which was not tried.
 
 **Test.** `SequenceRoundTripTest`; `SequenceCountersTest`.
 
