@@ -174,7 +174,7 @@ public final class NodeDirectory implements AutoCloseable {
 
   /** The id is in two files, so that the loss of one needs no operator. */
   private static long readClusterId(Path directory) throws IOException {
-    Optional<byte[]> bytes = DurableFiles.readFile(directory.resolve(CLUSTER_ID_FILE));
+    Optional<byte[]> bytes = DurableFiles.tryReadFile(directory.resolve(CLUSTER_ID_FILE));
     return bytes.isPresent()
         ? Longs.fromByteArray(bytes.get())
         : readEvidence(directory).knowledge().clusterId();
@@ -198,7 +198,7 @@ public final class NodeDirectory implements AutoCloseable {
   }
 
   private static Optional<Topology> readTopology(Path directory) throws IOException {
-    return DurableFiles.readFile(directory.resolve("topology"))
+    return DurableFiles.tryReadFile(directory.resolve("topology"))
         .map(bytes -> RecordCodec.decode(bytes, Topology.class));
   }
 
@@ -225,7 +225,7 @@ public final class NodeDirectory implements AutoCloseable {
   }
 
   private static Evidence readEvidence(Path directory) throws IOException {
-    return DurableFiles.readFile(directory.resolve("evidence"))
+    return DurableFiles.tryReadFile(directory.resolve("evidence"))
         .map(bytes -> RecordCodec.decode(bytes, Evidence.class))
         .orElse(Evidence.NONE);
   }
@@ -234,7 +234,7 @@ public final class NodeDirectory implements AutoCloseable {
   ProcessTable readProcesses(long clusterId) throws IOException {
     return new ProcessTable(
         clusterId,
-        DurableFiles.readFile(directory.resolve("processes"))
+        DurableFiles.tryReadFile(directory.resolve("processes"))
             .map(bytes -> RecordCodec.decode(bytes, ProcessTable.class).processes())
             .orElse(Map.of()));
   }

@@ -1,12 +1,10 @@
 package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.node.FileCorruptionTest.Damage;
 import dev.convoy.testsupport.KnownIssues;
-import dev.convoy.transport.ProcessTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Damage to a file without rows that keeps a replica or a node from starting. */
+/** Damage to a file without rows that keeps a single replica from starting. */
 final class KnownDamageIssueTest {
   @TempDir Path directory;
 
@@ -41,20 +39,6 @@ final class KnownDamageIssueTest {
       cluster.stop(1);
       makeUnreadable(cluster.getDirectory(1).resolve("replicas/shard-0/log/synced"));
       String failure = startAndFindShardFailure(cluster);
-
-      KnownIssues.expectFailure("N24", () -> assertThat(failure).isNull());
-    }
-  }
-
-  /** A node reads the evidence at its start, and tolerates a wrong checksum. */
-  @Test
-  void failsOnUnreadableEvidence() throws Exception {
-    Path evidence = Files.writeString(directory.resolve("evidence"), "corrupt");
-    try (NodeDirectory files =
-        new NodeDirectory(directory, 1, null, () -> new ProcessTable(0, Map.of()))) {
-      var _ = files.readEvidence();
-      makeUnreadable(evidence);
-      Throwable failure = catchThrowable(files::readEvidence);
 
       KnownIssues.expectFailure("N24", () -> assertThat(failure).isNull());
     }

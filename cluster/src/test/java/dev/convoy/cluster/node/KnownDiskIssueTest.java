@@ -24,7 +24,7 @@ final class KnownDiskIssueTest {
   void servesOlderStateAfterAllDisksAreRestoredAndRebooted() throws Exception {
     try (TestCluster cluster = RestoredClusterTest.startSeparateNodes(directory)) {
       Accounts accounts = RestoredClusterTest.rollBackNodes(cluster, 1, 2);
-      cluster.clearSharedMemory(1);
+      cluster.clearSharedMemory(1, 2);
       cluster.start(1, 2);
       cluster.waitUntilUp();
       Map<Long, Long> rows = accounts.read(1);
@@ -34,17 +34,26 @@ final class KnownDiskIssueTest {
     }
   }
 
+  @Test
+  void servesOlderStateBesideErasedDiskAfterBothMachinesHaveRebooted() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = RestoredClusterTest.commitWithoutThirdNode(cluster);
+      cluster.restoreDisk(2);
+      cluster.eraseDisk(1);
+      cluster.clearSharedMemory(1, 2);
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      Map<Long, Long> rows = accounts.read(3);
+
+      KnownIssues.expectFailure("N5", () -> assertThat(rows).hasSize(ROW_COUNT));
+    }
+  }
+
   /** Only the nodes 1 and 2 have the last commit. Node 1 stays down, and node 2 is rolled back. */
   @Test
   void confirmsRolledBackVolumeAfterReboot() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
-      Accounts accounts = Accounts.create(cluster, "accounts");
-      cluster.stop(1, 2, 3);
-      cluster.backUpDisk(2);
-      cluster.start(1, 2);
-      waitUntil("a majority serves", () -> catchThrowable(() -> accounts.read(1)) == null);
-      accounts.commitInsert(1, 0, ROW_COUNT);
-      cluster.stop(1, 2);
+      Accounts accounts = RestoredClusterTest.commitWithoutThirdNode(cluster);
       cluster.restoreDisk(2);
       cluster.clearSharedMemory(2);
       // As an image of the volume, the directory then does not count as a copy.

@@ -8,7 +8,9 @@ import dev.convoy.transport.ProcessTable;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +35,20 @@ final class NodeDirectoryTest {
     writeIdentity(new Identity(laterVersion, 7));
     assertThatThrownBy(() -> openDirectory(7))
         .hasMessageContaining("format version " + laterVersion);
+  }
+
+  /** A link to a directory can be replaced, but not read. */
+  @Test
+  void takesUnreadableFilesForCorrupt() throws IOException {
+    for (String name : List.of("cluster-id", "evidence", "processes", "topology")) {
+      Files.createSymbolicLink(directory.resolve(name), directory);
+    }
+    writeIdentity(new Identity(4, 7));
+    try (NodeDirectory files = openDirectory(7)) {
+      assertThat(files.readEvidence().knowledge().clusterId()).isZero();
+      assertThat(files.readProcesses(1).processes()).isEmpty();
+      assertThat(files.readTopology()).isEmpty();
+    }
   }
 
   private NodeDirectory openDirectory(int nodeId) throws IOException {

@@ -2,13 +2,16 @@ package dev.convoy.cluster.node;
 
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +42,62 @@ final class RestoredClusterTest {
         ShardMapTest.assertIndexMatchesTable(accounts, snapshot);
       }
     }
+  }
+
+  /** The data node has not rebooted, so its shared memory names the later entries. */
+  @Test
+  void reportsTheLossAfterRebootOfOnlyTheMetadataNode(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = startSeparateNodes(directory)) {
+      var _ = rollBackNodes(cluster, 1, 2);
+      cluster.clearSharedMemory(1);
+      cluster.start(1, 2);
+
+      waitUntilLossIsReported(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsTheLossOnlyIfTheRebootedDiskBesideAnErasedOneIsOld(
+      boolean isOld, @TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = commitWithoutThirdNode(cluster);
+      if (isOld) {
+        cluster.restoreDisk(2);
+      }
+      cluster.clearSharedMemory(2);
+      cluster.eraseDisk(1);
+      cluster.start(1, 2, 3);
+
+      if (isOld) {
+        waitUntilLossIsReported(cluster);
+      } else {
+        cluster.waitUntilUp();
+        assertThat(accounts.read(1)).hasSize(ROW_COUNT);
+      }
+    }
+  }
+
+  private static void waitUntilLossIsReported(TestCluster cluster) {
+    TestCluster.waitUntil(
+        "a read fails with XX001",
+        () ->
+            catchThrowable(() -> cluster.getNode(1).acquireSnapshot().close())
+                    instanceof SqlException failure
+                && failure.getState() == SqlState.DATA_CORRUPTED);
+  }
+
+  /** Leaves all nodes stopped. Node 3 and the backup of node 2 lack the acknowledged rows. */
+  static Accounts commitWithoutThirdNode(TestCluster cluster) throws IOException {
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    cluster.stop(1, 2, 3);
+    cluster.backUpDisk(2);
+    cluster.start(1, 2);
+    TestCluster.waitUntil(
+        "a majority serves", () -> catchThrowable(() -> accounts.read(1)) == null);
+    accounts.commitInsert(1, 0, ROW_COUNT);
+    cluster.stop(1, 2);
+    return accounts;
   }
 
   /** Starts one metadata node and one data node. */

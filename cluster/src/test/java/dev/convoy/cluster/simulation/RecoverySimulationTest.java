@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
-import dev.convoy.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -92,11 +92,9 @@ class RecoverySimulationTest {
    * it tells a peer. See journal/fixes/recovery/erased_abandonment_N5.md.
    */
   @Test
-  void losesWriteAfterOnlyRecordOfAbandonmentIsErased() throws Exception {
+  void recoversAnAbandonmentFromSharedMemory() {
     Schedule schedule = new Schedule(Layout.THREE_NODES, 5_096_708, false).keepSyncRecords();
-    Optional<Finding> finding = runSchedule("N5", schedule, Schedule::runRandomEvents);
-    KnownIssues.expectFailure(
-        "N5", () -> assertThat(finding.filter(Finding::isSilentLoss)).isEmpty());
+    assertThat(runSchedule("N5", schedule, Schedule::runRandomEvents)).isEmpty();
   }
 
   @Test
@@ -264,20 +262,28 @@ class RecoverySimulationTest {
 
   private static List<Finding> runRandomSchedules(
       boolean isReleasedProtocol, Consumer<Schedule> runner) {
+    LongAdder appliedLossCount = new LongAdder();
+    LongAdder skippedLossCount = new LongAdder();
     List<Finding> findings =
         LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULE_COUNT)
             .parallel()
             .mapToObj(
                 seed -> {
                   Layout layout = Layout.values()[(int) (seed % Layout.values().length)];
-                  return runSchedule(
-                      layout + " with seed " + seed,
-                      new Schedule(layout, seed, isReleasedProtocol),
-                      runner);
+                  Schedule schedule = new Schedule(layout, seed, isReleasedProtocol);
+                  Optional<Finding> finding =
+                      runSchedule(layout + " with seed " + seed, schedule, runner);
+                  appliedLossCount.add(schedule.listAppliedLosses().size());
+                  skippedLossCount.add(schedule.getSkippedLossCount());
+                  return finding;
                 })
             .flatMap(Optional::stream)
             .toList();
-    printSummary(SCHEDULE_COUNT + " schedules", isReleasedProtocol, findings);
+    printSummary(
+        "%d schedules with %s applied and %s skipped losses"
+            .formatted(SCHEDULE_COUNT, appliedLossCount, skippedLossCount),
+        isReleasedProtocol,
+        findings);
     return findings;
   }
 

@@ -31,6 +31,8 @@ final class Schedule {
   private final Deque<Event> pendingEvents = new ArrayDeque<>();
   private final List<Event> appliedLosses = new ArrayList<>();
 
+  private int skippedLossCount;
+
   /** Whether backups are copies of the files, or else images of the volume. */
   private boolean copiesFiles;
 
@@ -47,6 +49,11 @@ final class Schedule {
   /** Returns the erasures, restores and abandonments that took effect. */
   List<Event> listAppliedLosses() {
     return appliedLosses;
+  }
+
+  /** Returns how many drawn losses {@link DiskLosses#tryAdd} has refused. */
+  int getSkippedLossCount() {
+    return skippedLossCount;
   }
 
   /** As {@link #runAtRandomTimes}, but skips only the losses that no protocol can detect. */
@@ -210,7 +217,11 @@ final class Schedule {
   }
 
   private boolean tryLoseDisk(Event event) {
-    return losses.tryAdd(event) && appliedLosses.add(event);
+    if (!losses.tryAdd(event)) {
+      skippedLossCount++;
+      return false;
+    }
+    return appliedLosses.add(event);
   }
 
   private void restartOnMachine(int nodeId, SharedMemory memory) {
