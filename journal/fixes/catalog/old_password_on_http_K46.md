@@ -9,7 +9,7 @@ Found by an independent tester (a model).
 **Fix.** Each node with credentials copies the superuser's verifier to its data directory within a second of a change. Without the metadata group, a
 node asks all reachable nodes and uses the newest copy, so one that was down during the change refuses the old password too.
 
-The old password still works on a node that reaches no node that has seen the change. Such a node has nothing from which it could learn of it.
+A node that reached no node with the change still accepted the old password: see [N18](old_password_on_isolated_node_N18.md).
 
 **Test.** `SecurityTest.acceptsOnlyTheChangedPasswordWithoutTheMetadataGroup`.
 

@@ -9,7 +9,6 @@ import dev.convoy.server.NodePorts;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.testsupport.PortRange;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -294,22 +293,20 @@ class SecurityTest {
     assertThat(fetchMetrics(readPassword())).contains("cannot check the password").endsWith("503");
   }
 
-  /** Node 1 has the files of a node that was down during the changes of the password. */
+  /** Node 3 gets the files of a node that was down during the changes of the password. */
   @Test
   @Order(Integer.MAX_VALUE)
   @Timeout(180)
   void refusesAReplacedPasswordOnAnIsolatedNode() throws Exception {
     stopNodes();
-    Files.writeString(
-        directory.resolve("peers"),
-        "1=127.0.0.1:%d\n2=127.0.0.1:%d\n".formatted(port, port + NodePorts.COUNT));
+    Path data = directory.resolve("node-3");
+    Files.move(data, directory.resolve("previous-node-3"));
     Files.copy(
-        directory.resolve("initial-password"),
-        directory.resolve("node-1/administrator-password"),
-        StandardCopyOption.REPLACE_EXISTING);
-    startNode(1);
-    String response = fetchMetrics(readPassword());
-    KnownIssues.expectFailure("N18", () -> assertThat(response).doesNotEndWith("200"));
+        directory.resolve("node-1/topology"), Files.createDirectory(data).resolve("topology"));
+    Files.copy(directory.resolve("initial-password"), data.resolve("administrator-password"));
+    startNode(3);
+    assertThat(fetchMetrics(readPassword())).contains("recovery-password").endsWith("503");
+    assertThat(fetchMetrics(readRecoveryPassword())).endsWith("200");
   }
 
   /** Waits until the node listens. */

@@ -1,6 +1,9 @@
 package dev.convoy.server.security;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.Role;
@@ -15,14 +18,18 @@ import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,11 +37,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Each node's copy of the committed password that ALTER ROLE has given the administrator. It
- * authenticates the commands that recover a cluster whose roles cannot be read.
+ * authenticates the commands that recover a cluster whose roles cannot be read. A majority of the
+ * metadata members saves each change, and a reader must hear from a member of every majority.
  */
 public final class AdministratorPassword implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdministratorPassword.class);
   private static final long REFRESH_PERIOD_MILLIS = 1000;
+  private static final Duration DISTRIBUTION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /**
    * @param version a commit version at which the role had this password
@@ -62,7 +72,6 @@ public final class AdministratorPassword implements AutoCloseable {
   private final Cluster cluster;
   private final Transport transport;
   private final Path file;
-  private final boolean hasJoinedCluster;
   private final ScheduledExecutorService refresher =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("administrator-password").factory());
@@ -71,12 +80,9 @@ public final class AdministratorPassword implements AutoCloseable {
   /** The content of {@link #file}. */
   private SavedPassword stored;
 
-  /** {@code hasJoinedCluster} is true if an earlier process of the node has reached a cluster. */
-  public AdministratorPassword(
-      Cluster cluster, Transport transport, Path dataDirectory, boolean hasJoinedCluster) {
+  public AdministratorPassword(Cluster cluster, Transport transport, Path dataDirectory) {
     this.cluster = cluster;
     this.transport = transport;
-    this.hasJoinedCluster = hasJoinedCluster;
     file = dataDirectory.resolve("administrator-password");
     stored = readCopy(file);
     saved = stored;
@@ -84,7 +90,7 @@ public final class AdministratorPassword implements AutoCloseable {
     transport.registerHandler(
         SAVE,
         (_, password) ->
-            CompletableFuture.runAsync(() -> saveCopy(password), Thread::startVirtualThread)
+            CompletableFuture.runAsync(() -> saveCopy(password, true), Thread::startVirtualThread)
                 .thenApply(_ -> new Request()));
   }
 
@@ -105,7 +111,7 @@ public final class AdministratorPassword implements AutoCloseable {
         refresher.scheduleWithFixedDelay(
             () -> {
               if (cluster.getState() == NodeState.UP) {
-                refreshCopy();
+                var _ = tryRefreshCopy();
               }
             },
             0,
@@ -113,26 +119,52 @@ public final class AdministratorPassword implements AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
-  /** Saves the password on all reachable nodes. Call between a commit and its acknowledgement. */
+  /**
+   * Saves the password on all reachable nodes. Call between a commit and its acknowledgement.
+   * Throws 08007 unless a majority of the metadata members has saved it.
+   */
   public void distributePassword() {
-    refreshCopy();
-    var _ =
-        NodeCalls.callNodes(transport, cluster.getKnownMembers().listNodeIds(), SAVE, _ -> saved);
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!tryDistributePassword()) {
+      if (stopwatch.elapsed().compareTo(DISTRIBUTION_TIMEOUT) > 0) {
+        throw new SqlException(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+            "the transaction has committed, but no majority of the metadata members has saved the password of role %s for outages; repeat ALTER ROLE"
+                .formatted(Role.ADMINISTRATOR.name()));
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  private boolean tryDistributePassword() {
+    if (!tryRefreshCopy()) {
+      return false;
+    }
+    ClusterStatus members = cluster.getKnownMembers();
+    Set<Integer> savingIds =
+        NodeCalls.callNodes(transport, members.listNodeIds(), SAVE, _ -> saved).keySet();
+    return isMetadataMajority(members, savingIds::contains);
+  }
+
+  private static boolean isMetadataMajority(ClusterStatus members, Predicate<Integer> filter) {
+    List<Integer> nodeIds = members.metadataNodeIds();
+    return nodeIds.stream().filter(filter).count() > nodeIds.size() / 2;
   }
 
   /**
    * Returns the newest password that a reachable node has saved, also if this one has missed it.
-   * Throws 57P03 if no reachable node knows whether it was changed.
+   * Throws 57P03 if the other metadata members may have changed it.
    */
   Optional<PasswordVerifier> findNewestPassword() {
+    ClusterStatus members = cluster.getKnownMembers();
     Map<Integer, SavedPassword> replies =
-        NodeCalls.callNodes(
-            transport, cluster.getKnownMembers().listNodeIds(), READ, _ -> new Request());
+        NodeCalls.callNodes(transport, members.listNodeIds(), READ, _ -> new Request());
     SavedPassword newest = selectNewest(Stream.concat(Stream.of(saved), replies.values().stream()));
-    if (newest.equals(UNKNOWN) && hasJoinedCluster) {
+    if (newest.equals(UNKNOWN)
+        || isMetadataMajority(members, id -> replies.getOrDefault(id, UNKNOWN).equals(UNKNOWN))) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
-          "this node cannot check the password until it is up or reaches a node that has saved it; use the file recovery-password of 'convoy credentials'");
+          "this node cannot check the password until it is up or reaches half of the metadata members that have saved it; use the file recovery-password of 'convoy credentials'");
     }
     return Optional.ofNullable(newest.storedForm()).map(PasswordVerifier::parse);
   }
@@ -152,22 +184,31 @@ public final class AdministratorPassword implements AutoCloseable {
     refresher.shutdown();
   }
 
-  private void refreshCopy() {
+  private boolean tryRefreshCopy() {
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
-      saveCopy(extractPassword(snapshot.getVersion(), AccessCatalog.of(snapshot)));
+      saveCopy(extractPassword(snapshot.getVersion(), AccessCatalog.of(snapshot)), false);
+      return true;
     } catch (RuntimeException failure) {
       LOGGER.debug("Could not refresh {}", file, failure);
+      return false;
     }
   }
 
-  private synchronized void saveCopy(SavedPassword password) {
+  /** With {@code isRequired}, it also writes a newer version of the same password, or throws. */
+  private synchronized void saveCopy(SavedPassword password, boolean isRequired) {
     saved = selectNewest(Stream.of(saved, password));
     if (!saved.equals(stored)
-        && (stored.equals(UNKNOWN) || !Objects.equals(saved.storedForm(), stored.storedForm()))) {
+        && (isRequired
+            || stored.equals(UNKNOWN)
+            || !Objects.equals(saved.storedForm(), stored.storedForm()))) {
       try {
         DurableFiles.writeFile(file, RecordCodec.encode(saved));
         stored = saved;
       } catch (IOException failure) {
+        if (isRequired) {
+          throw new SqlException(
+              SqlState.IO_ERROR, "cannot write " + file + ": " + failure, failure);
+        }
         LOGGER.debug("Could not write {}", file, failure);
       }
     }

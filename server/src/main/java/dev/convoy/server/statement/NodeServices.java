@@ -4,7 +4,6 @@ import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.backup.BackupService;
 import dev.convoy.cluster.node.ClusterNode;
-import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.runtime.NodeResources;
@@ -54,7 +53,6 @@ public record NodeServices(
       Transport transport,
       NodeResources resources,
       PrometheusRegistry registry) {
-    boolean hasJoinedCluster = NodeDirectory.hasTopology(config.dataDirectory());
     ClusterNode cluster =
         ClusterNode.start(config, transport, resources, IndexBinder::bindMaintainedPredicate);
     QueryLog queryLog = new QueryLog(transport.getLocalNodeId(), registry);
@@ -93,8 +91,7 @@ public record NodeServices(
                 resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR)),
             new SessionScheduler(resources),
             new PausedResults(Runtime.getRuntime().maxMemory()),
-            new AdministratorPassword(
-                cluster, transport, config.dataDirectory(), hasJoinedCluster));
+            new AdministratorPassword(cluster, transport, config.dataDirectory()));
     cluster
         .getBackups()
         .setCatalogReader(
