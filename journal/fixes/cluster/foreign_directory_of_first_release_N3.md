@@ -6,7 +6,11 @@ Known before as N3, and reproduced by independent test. It is open.
 
 **Cause.** Format 1 has no cluster id, and its commit log has no value that depends on a row. Once a shard has compacted the entries that the commit log names, only positions and column types can be compared.
 
-**Fix.** None is possible: the metadata of both clusters is then equally consistent with the shard. Refusing every directory that cannot be verified would refuse the upgrade of ordinary clusters. [The decision](../../decisions/cluster/comparing_shard_logs_of_first_release.md) has the other options.
+In history A, a cluster inserts the value 1, and its data directory is then swapped for that of a twin that has inserted 2 at the same positions. In history B, the cluster itself inserts 2.
+The shard's files are those of an insert of 2 in both. The metadata log has versions, positions, row counts and random registration nonces, and no shard of format 1 stores a nonce. So the metadata of A is also a possible result of B, which must be upgraded.
+Only statistics depend on values, and they may be absent or older than the last write.
+
+**Fix.** None is possible. Refusing every directory that cannot be verified would refuse the upgrade of ordinary clusters. [The decision](../../decisions/cluster/comparing_shard_logs_of_first_release.md) has the other options.
 
 **Test.** `KnownDiskIssueTest.servesForeignDirectoryOfFirstRelease` is expected to fail.
 

@@ -8,6 +8,6 @@ Found by independent test, volume-4.
 
 **Fix.** `ADD VALUE` raises 57P03 while a loss of metadata is pending. Recording the lost keys instead would need a new format, and would leave the time before the inspection open.
 
-**Test.** `FileRestoreTest.addsNoEnumLabelUntilRecoveryEnds`.
+**Test.** `FileRestoreTest.addsNoEnumLabelUntilRecoveryEnds`. A label that was added before the command cannot commit after it, because the loss ends every epoch: `AcceptedMetadataLossTest.commitsNoSchemaChangeAcrossTheLoss`.
 
 **Cost.** No label can be added until the copies end, which needs all shards.

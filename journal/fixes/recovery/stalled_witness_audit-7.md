@@ -14,6 +14,6 @@ The witnesses are then those that a silent node would have left, so the proof is
 
 **Cost.** One more value in the reply to a poll.
 
-**Limits.** The restarted node rejoins only once the stalled replica counts as down, 30 s after the stall began.
+**Limits.** The restarted node rejoins only once the stalled replica counts as down, 30 s after the stall began. That is N30, for which the same test is expected to fail.
 A stall shows only once a write of that group is overdue. A node whose disk stalls later, or in an idle group, is still a witness,
 and the start [waits for it](clean_restart_waits_audit-6.md) as for a witness that has died.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ class SilentConnectionTest {
   private final Transport first = startNode(1);
   private final Transport second = startNode(2);
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean dropsNewConnections = new AtomicBoolean();
   private ServerSocket relay;
 
   @BeforeEach
@@ -69,6 +72,24 @@ class SilentConnectionTest {
         .isEqualTo(new Text(""));
   }
 
+  /** A connection that has greeted is replaced after 6 s without an answer. */
+  @Test
+  void waitsForAGreetingThatIsDroppedForGood() throws Exception {
+    dropsNewConnections.set(true);
+    try (Transport third = startNode(3)) {
+      third.setPeer(2, (InetSocketAddress) relay.getLocalSocketAddress());
+      while (third.isReachable(2)) {
+        third.probe(2);
+        Thread.sleep(CHUNK_DELAY);
+      }
+      dropsNewConnections.set(false);
+      Thread.sleep(Duration.ofSeconds(7));
+      boolean isReachable = third.isReachable(2);
+
+      KnownIssues.expectFailure("N31", () -> assertThat(isReachable).isTrue());
+    }
+  }
+
   private Future<Text> sendRequest(String text) {
     return first.call(2, ECHO, new Text(text), null);
   }
@@ -84,6 +105,9 @@ class SilentConnectionTest {
         Socket sender = relay.accept();
         Socket receiver = new Socket(LOOPBACK, second.getListenAddress().getPort());
         sockets.addAll(List.of(sender, receiver));
+        if (dropsNewConnections.get()) {
+          continue;
+        }
         Thread.startVirtualThread(() -> copyBytes(sender, receiver));
         Thread.startVirtualThread(() -> copyBytes(receiver, sender));
       }

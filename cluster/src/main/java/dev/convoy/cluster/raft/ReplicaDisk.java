@@ -87,7 +87,10 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
   }
 
   private RaftLog openLog(Path directory, long snapshotIndex) throws IOException {
-    // A single replica has no other source, so it retries a failed read.
+    if (!hasPeers) {
+      SyncMarker.deleteIfUnreadable(directory);
+    }
+    // A single replica has no other source of its entries, so it retries a failed read.
     StoredLog stored = new StoredLog(directory, hasPeers);
     if (!stored.isDamaged() && stored.getFirstIndex() <= snapshotIndex + 1) {
       return new RaftLog(stored);

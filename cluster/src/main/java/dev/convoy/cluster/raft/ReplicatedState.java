@@ -49,6 +49,11 @@ public interface ReplicatedState extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether the state lacks a commit of its log, which a peer may have applied. */
+  default boolean hasDiverged() {
+    return false;
+  }
+
   /** Returns the size of the files that a capture would link. */
   default long getStoredBytes() {
     return 0;

@@ -123,11 +123,14 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   /**
-   * Returns whether the replica has at some time applied everything that a leader had committed,
-   * and it can write its log and its vote.
+   * Returns whether the replica has at some time applied everything that a leader had committed, it
+   * can write its log and its vote, and its state has not diverged.
    */
   public boolean isCurrent() {
-    return isCurrent && !isDiskStalled() && !disk.getVotes().hasFailedSave();
+    return isCurrent
+        && !isDiskStalled()
+        && !disk.getVotes().hasFailedSave()
+        && !state.hasDiverged();
   }
 
   boolean isDiskStalled() {

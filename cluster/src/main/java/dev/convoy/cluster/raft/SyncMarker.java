@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -35,9 +36,17 @@ final class SyncMarker {
 
   static void createIfUnreadable(Path directory, LogPosition position) throws IOException {
     Path path = directory.resolve(FILE_NAME);
-    if (DurableFiles.readFile(path).isEmpty()) {
+    if (DurableFiles.tryReadFile(path).isEmpty()) {
       DurableFiles.createDirectory(directory);
       DurableFiles.replaceFile(path, encodePosition(position));
+    }
+  }
+
+  /** A marker with a read error says as little as a corrupt one, and the log creates a new file. */
+  static void deleteIfUnreadable(Path directory) throws IOException {
+    Path path = directory.resolve(FILE_NAME);
+    if (DurableFiles.tryReadFile(path).isEmpty()) {
+      Files.deleteIfExists(path);
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.raft;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import dev.convoy.cluster.SyncRecordLocation;
@@ -83,7 +83,8 @@ public final class SyncRecordFile implements AutoCloseable {
       Path path = findPath(clusterId).orElseThrow();
       if (syncRecord != null || Files.exists(path)) {
         openFile(path);
-        DurableFiles.listDirectory(requireNonNull(path.getParent())).forEach(this::deleteIfOrphaned);
+        DurableFiles.listDirectory(requireNonNull(path.getParent()))
+            .forEach(this::deleteIfOrphaned);
       } else {
         isKnownAbsent = true;
       }

@@ -209,6 +209,13 @@ public final class ShardState implements ReplicatedState {
     };
   }
 
+  /** A single replica counts as current, because nothing could replace its intact tables. */
+  @Override
+  public boolean hasDiverged() {
+    return (store.getResolvedVersion() < skippedVersion || store.hasDamagedTable())
+        && hasPeers.getAsBoolean();
+  }
+
   @Override
   public boolean needsLogReplay() {
     // A replay beside a corrupt file can skip entries that a replay after its repair applies.

@@ -10,7 +10,9 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -54,6 +56,17 @@ final class AcceptedMetadataLossTest {
   @AfterEach
   void closeCluster() {
     cluster.close();
+  }
+
+  /** An enum label that was added before the loss could otherwise take the key of a lost one. */
+  @Test
+  void commitsNoSchemaChangeAcrossTheLoss() throws IOException {
+    try (Transaction transaction = accounts.begin(2)) {
+      transaction.putEntry(CatalogMap.ROLES, "ann", Role.create("ann", 1));
+      loseMetadata();
+
+      assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::commit);
+    }
   }
 
   @Test

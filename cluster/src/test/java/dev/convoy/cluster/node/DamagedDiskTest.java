@@ -25,6 +25,24 @@ final class DamagedDiskTest {
   @TempDir Path directory;
 
   @Test
+  void replacesTheUnreadableMarkersOfSingleReplicas(@TempDir Path root) throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 1, 1, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 10);
+      cluster.stop(1);
+      for (Path marker : cluster.listFiles(1, "replicas/[^/]+/log/synced")) {
+        // A link to a directory can be replaced, but not read.
+        Files.delete(marker);
+        Files.createSymbolicLink(marker, root);
+      }
+      cluster.start(1);
+      cluster.waitUntilUp();
+
+      assertThat(accounts.read(1)).hasSize(10);
+    }
+  }
+
+  @Test
   void repairsSegmentFromSnapshotWhoseManifestIsCorrupt() throws IOException {
     try (TestCluster cluster =
         new TestCluster(directory, 3, 1, 2, Duration.ofHours(1), TestCluster::listSeparateRoles)) {

@@ -33,11 +33,11 @@ final class KnownDamageIssueTest {
   }
 
   @Test
-  void startsNoSingleReplicaWithUnreadableSyncMarker() throws Exception {
+  void startsNoSingleReplicaWithUnreadableLog() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
       Accounts.create(cluster, "accounts").commitInsert(1, 0, 10);
       cluster.stop(1);
-      makeUnreadable(cluster.getDirectory(1).resolve("replicas/shard-0/log/synced"));
+      makeUnreadable(cluster.listFiles(1, "replicas/shard-0/log/[0-9]+[.]log").getLast());
       String failure = startAndFindShardFailure(cluster);
 
       KnownIssues.expectFailure("N24", () -> assertThat(failure).isNull());

@@ -10,18 +10,25 @@ import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.node.FileCorruptionTest.Damage;
 import dev.convoy.cluster.raft.FileReplies;
+import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.RecoveryProtocol;
 import dev.convoy.cluster.raft.UncommittedEntries;
+import dev.convoy.cluster.shard.Resolution;
+import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.testsupport.LogRecords;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
@@ -52,6 +59,28 @@ final class ReplicaRepairTest {
       cluster.waitUntilUp();
       accounts.commitInsert(1, rowCount, rowCount + 10);
       assertThat(accounts.read(2).size()).isEqualTo(rowCount + 10);
+    }
+  }
+
+  @Test
+  void reportsNoNodeAsUpWhoseReplicaHasSkippedACommit(@TempDir Path root) {
+    try (TestCluster cluster = new TestCluster(root, 3, 1, 3)) {
+      // Only node 3 gets this entry, which names a commit without a prepare.
+      Resolution unknown =
+          new Resolution(0, 1_000, List.of(new Outcome(new TransactionId(1, 1), 1_000)));
+      var _ =
+          cluster
+              .getReplica(3, 0)
+              .getState()
+              .applyEntry(
+                  RecordCodec.encode(new ShardEntry(unknown, List.of(), List.of())),
+                  LogPosition.START);
+
+      assertThat(cluster.getNode(3).getState()).isEqualTo(NodeState.RECOVERING);
+      assertThat(cluster.getNode(1).getState()).isEqualTo(NodeState.UP);
+      TestCluster.waitUntil(
+          "node 1 is not safe to stop",
+          () -> !cluster.getNode(1).getStatus().listGroupsDependingOn(Set.of(1)).isEmpty());
     }
   }
 

@@ -17,6 +17,7 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.cluster.shard.ShardReply;
+import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.SqlException;
@@ -34,9 +35,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StalledDiskTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RESTART_DURATION = Duration.ofSeconds(7);
   private static final Endpoint<Echo, Echo> ECHO =
       new Endpoint<>("echo", TrafficClass.CONTROL, Echo.class, Echo.class);
 
@@ -79,8 +83,11 @@ final class StalledDiskTest {
     }
   }
 
-  @Test
-  void restartsCleanlyWhileAPeerHasAStalledDisk(@TempDir Path directory) throws Exception {
+  /** A recent stall is known issue N30. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsCleanlyWhileAPeerHasAStalledDisk(boolean isStallRecent, @TempDir Path directory)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       int clientId = awaitPreferredLeader(cluster);
@@ -95,12 +102,21 @@ final class StalledDiskTest {
           for (RunningReplica<?> replica : List.of(metadata.getRunning(), shard.getRunning())) {
             waitUntil("the stall is detected", () -> !replica.isCurrent() && !replica.isLeader());
           }
-          backdateLogWrite(metadata);
-          backdateLogWrite(shard);
+          if (!isStallRecent) {
+            backdateLogWrite(metadata);
+            backdateLogWrite(shard);
+          }
           // The monitor blocks the save of the restarted node's incarnation.
           synchronized (readField(stalled, "directory")) {
             cluster.stopCleanly(restartedId);
             cluster.start(restartedId);
+            if (isStallRecent) {
+              Thread.sleep(RESTART_DURATION);
+              NodeState state = cluster.getNode(restartedId).getState();
+              KnownIssues.expectFailure("N30", () -> assertThat(state).isEqualTo(NodeState.UP));
+              backdateLogWrite(metadata);
+              backdateLogWrite(shard);
+            }
             waitUntil(
                 "the restarted node is up",
                 () -> cluster.getNode(restartedId).getState() == NodeState.UP);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
+import dev.convoy.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -95,6 +96,15 @@ class RecoverySimulationTest {
   void recoversAnAbandonmentFromSharedMemory() {
     Schedule schedule = new Schedule(Layout.THREE_NODES, 5_096_708, false).keepSyncRecords();
     assertThat(runSchedule("N5", schedule, Schedule::runRandomEvents)).isEmpty();
+  }
+
+  /** See journal/fixes/recovery/erased_voter_of_cancelled_move_simulation-3.md. */
+  @Test
+  void electsNoLeaderWithoutTheErasedVoterOfACancelledMove() throws Exception {
+    Schedule schedule = new Schedule(Layout.FIVE_NODES, 7_043_289, false);
+    Optional<Finding> finding = runSchedule("simulation-3", schedule, Schedule::runRandomEvents);
+    assertThat(finding.filter(Finding::isSilentLoss)).isEmpty();
+    KnownIssues.expectFailure("simulation-3", () -> assertThat(finding).isEmpty());
   }
 
   @Test

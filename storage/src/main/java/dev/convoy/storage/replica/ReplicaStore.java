@@ -359,6 +359,11 @@ public final class ReplicaStore implements AutoCloseable {
     runner.scheduleCompaction();
   }
 
+  /** Returns whether a table lacks a committed write. Takes no lock. */
+  public boolean hasDamagedTable() {
+    return state.tables.values().stream().anyMatch(StoredTable::isDamaged);
+  }
+
   /** See {@link ReplicaState#needsLogReplay}. */
   public boolean needsLogReplay() {
     synchronized (commandLock) {
