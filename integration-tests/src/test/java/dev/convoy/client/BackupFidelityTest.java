@@ -214,7 +214,11 @@ class BackupFidelityTest {
     CommandResult result = runCommand(cluster, "restore", "--directory", tuesday);
     assertThat(result.output()).contains("checksum");
     assertThat(result.exitStatus()).isEqualTo(1);
-    assertThat(client.queryRows("TABLE debits")).isEmpty();
+    client.assertFails("55000", "TABLE debits");
+    client.execute("BEGIN; SET LOCAL convoy.restore_mode = on");
+    List<String> rows = client.queryRows("TABLE debits");
+    client.execute("COMMIT");
+    assertThat(rows).isEmpty();
   }
 
   @Test

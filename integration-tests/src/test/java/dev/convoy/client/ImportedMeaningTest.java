@@ -151,6 +151,51 @@ final class ImportedMeaningTest {
   }
 
   @Test
+  void readsTheOwnersOfViewsFromTheSessionAuthorization() throws Exception {
+    String output =
+        importDump(
+                "SET SESSION AUTHORIZATION 'o''neil';\n"
+                    + TABLE
+                    + """
+        CREATE VIEW kept.own_bills AS SELECT id FROM kept.bills;
+        SET SESSION AUTHORIZATION 'portal';
+        CREATE VIEW kept.portal_bills AS SELECT id FROM kept.bills;
+        SET SESSION AUTHORIZATION 'o''neil';
+        ALTER TABLE kept.bills ENABLE ROW LEVEL SECURITY;
+        """)
+            .getCheckedOutput();
+    assertThat(output).contains("the owners of all objects", "bypass the row security");
+    assertThat(client.queryRows("SELECT viewname FROM pg_views WHERE schemaname = 'kept'"))
+        .containsExactly("own_bills");
+  }
+
+  @Test
+  void keepsTheBuiltInCallsAndOmitsTheUsersOfACast() throws Exception {
+    CommandResult result =
+        importDump(
+            """
+        SELECT pg_catalog.set_config('search_path', '', false);
+        CREATE TYPE kept.priority AS ENUM ('lo');
+        CREATE FUNCTION kept.describe(kept.priority) RETURNS text LANGUAGE sql AS $$SELECT 'Low'$$;
+        CREATE CAST (kept.priority AS text) WITH FUNCTION kept.describe(kept.priority);
+        CREATE FUNCTION public.cardinality(integer[]) RETURNS integer LANGUAGE sql AS 'SELECT 9';
+        CREATE FUNCTION kept.get_size() RETURNS integer LANGUAGE sql AS 'SELECT cardinality(ARRAY[1])';
+        CREATE TABLE kept.bills (
+            priority kept.priority
+        );
+        CREATE VIEW kept.labels AS SELECT (bills.priority)::text AS label FROM kept.bills;
+        CREATE VIEW kept.sizes AS SELECT cardinality(ARRAY[1]) AS size, kept.get_size() AS other_size, 'a'::text AS label;
+        """);
+    try {
+      assertThat(client.queryRows("TABLE kept.sizes")).containsExactly("1|9|a");
+      client.assertFails("42P01", "TABLE kept.labels");
+      assertThat(result.exitStatus()).isEqualTo(3);
+    } finally {
+      client.execute("DROP FUNCTION public.cardinality CASCADE");
+    }
+  }
+
+  @Test
   void refusesALinguisticDefaultCollation() throws Exception {
     String dump = "CREATE DATABASE shop WITH ENCODING = 'UTF8' LOCALE = 'de_DE.UTF-8';\n" + TABLE;
     CommandResult refusal = importDump(dump);

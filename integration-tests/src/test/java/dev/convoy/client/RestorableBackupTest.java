@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -159,6 +160,37 @@ final class RestorableBackupTest {
     original.execute("SET convoy.snapshot_id = 0");
     original.execute("SELECT convoy_release_snapshot(1)");
     assertThat(definition).endsWith(", 2, true)");
+  }
+
+  @Test
+  void listsNoPositionThatSetvalHasLoweredAfterTheSnapshot() throws SQLException {
+    String query = "SELECT definition FROM convoy.definitions WHERE kind = 'sequence'";
+    original.execute("CREATE SEQUENCE ids; SELECT setval('ids', 7)");
+    try (SqlClient reader = source.connectAs(1, "convoy")) {
+      reader.execute("SELECT convoy_retain_snapshot(1); SET convoy.snapshot_id = 1");
+      assertThat(reader.queryValue(query)).endsWith(", 7, true)");
+      original.execute("SELECT setval('ids', 1, false)");
+      assertThat(reader.assertFails("40001", query)).contains("ids");
+    } finally {
+      original.execute("SELECT convoy_release_snapshot(1)");
+    }
+  }
+
+  @Test
+  void sharesAFunctionWhosePathAnEarlierReleasePrintedAsFixed() throws Exception {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE SCHEMA app; SET search_path = app, public; CREATE FUNCTION get_fee() RETURNS integer LANGUAGE sql AS 'SELECT 4';
+        RESET search_path; CREATE TABLE bills (fee integer DEFAULT app.get_fee())""");
+    Path manifest = backup.resolve("manifest.properties");
+    assertThat(manifest).content().contains("convoy.fallback_search_path");
+    Files.writeString(
+        manifest, Files.readString(manifest).replace("convoy.fallback_search_path", "search_path"));
+    original.execute("DROP TABLE bills");
+    runCommand(source, "restore", LOGICAL, backup, "--table=bills").getCheckedOutput();
+    assertThat(original.queryValue("INSERT INTO bills DEFAULT VALUES RETURNING fee"))
+        .isEqualTo("4");
   }
 
   @Test
@@ -338,6 +370,44 @@ final class RestorableBackupTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"convoy", "deployer"})
+  void refusesStatementsUntilALogicalRestoreIsComplete(String user) throws Exception {
+    original.execute(
+        """
+        CREATE USER deployer; GRANT CREATE ON SCHEMA public TO deployer; SET ROLE deployer;
+        CREATE TABLE bills (id integer PRIMARY KEY CHECK (id > 0)); INSERT INTO bills VALUES (1), (2);
+        CREATE VIEW totals AS SELECT count(*) FROM bills; CREATE MATERIALIZED VIEW ids AS TABLE bills;
+        CREATE INDEX ON ids (id); ALTER TABLE bills ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY everyone ON bills USING (true); RESET ROLE""");
+    runCommand(source, "backup", LOGICAL, backup).getCheckedOutput();
+    boolean isSuperuser = user.equals("convoy");
+    List<String> options = new ArrayList<>(List.of("--user=" + user));
+    if (!isSuperuser) {
+      restored.execute("CREATE USER deployer; GRANT CREATE ON SCHEMA public TO deployer");
+      options.addAll(List.of("--table=bills", "--table=ids"));
+    }
+    Path part = backup.resolve("part-1.copy.gz");
+    invertLastByte(part);
+    assertThat(restoreBackup(LOGICAL, options.toArray(String[]::new)).exitStatus()).isEqualTo(1);
+    invertLastByte(part);
+    for (String sql :
+        List.of("TABLE bills", "TABLE ids", "INSERT INTO bills VALUES (3)", "DELETE FROM bills")) {
+      assertThat(restored.assertFails("55000", sql)).contains("not completely restored");
+    }
+    // An ordinary role cannot stop the backups of the cluster.
+    assertThat(
+            runCommand(target, "backup", REPOSITORY, backup.resolveSibling("other")).exitStatus())
+        .isEqualTo(isSuperuser ? 1 : 0);
+    if (isSuperuser) {
+      restored.assertFails("55000", "TABLE totals");
+    }
+    options.add("--resume");
+    restoreBackup(LOGICAL, options.toArray(String[]::new)).getCheckedOutput();
+    assertThat(restored.queryRows("TABLE bills UNION ALL TABLE ids")).hasSize(4);
+    restored.assertFails("23514", "INSERT INTO bills VALUES (0)");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "(phase E'open')::text",
@@ -403,6 +473,22 @@ final class RestorableBackupTest {
         .contains("now [gross, net] instead of [net, gross]");
     restored.assertFails("42P01", "TABLE copies");
     restoreBackup(kind, "--table=totals").getCheckedOutput();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void bindsNoBuiltInCallToALaterOverload(String kind) throws SQLException {
+    takeBackup(
+        kind,
+        """
+        CREATE FUNCTION fold(code varchar) RETURNS text RETURN lower(code);
+        CREATE TABLE bills (code varchar DEFAULT lower('A'::varchar) CHECK (lower(code) = fold(code) AND fold(code) = code));
+        CREATE POLICY own ON bills USING (lower(code) = current_user)""");
+    restored.execute("CREATE FUNCTION lower(varchar) RETURNS text RETURN 'other'");
+    restoreBackup(kind, "--table=bills").getCheckedOutput();
+    assertThat(restored.queryValue("INSERT INTO bills DEFAULT VALUES RETURNING code"))
+        .isEqualTo("a");
+    assertThat(restored.queryValue("SELECT qual FROM pg_policies")).doesNotContain("public.lower");
   }
 
   @Test

@@ -101,6 +101,10 @@ final class CatalogState {
     return tables.getStates().keySet();
   }
 
+  ClusterVersion getClusterVersion() {
+    return clusterVersion;
+  }
+
   void setClusterVersion(ClusterVersion version) {
     clusterVersion = version;
   }

@@ -9,10 +9,12 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.RestoreState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +88,11 @@ final class ReshardState {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "cannot reshard while convoy.data_loss lists a damaged table or a pending shard");
     }
-    if (!contents.getMap(CatalogMap.RESTORED_TABLES).isEmpty()) {
+    if (contents.getMap(CatalogMap.RESTORED_TABLES).values().stream()
+        .anyMatch(
+            restoreId ->
+                restoreId != RestoreState.UNPRIVILEGED_ID
+                    || !catalog.getClusterVersion().isAtLeast(ClusterVersion.V5))) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "cannot reshard during a restore; finish it, or drop its tables");

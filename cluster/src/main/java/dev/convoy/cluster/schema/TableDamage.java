@@ -8,6 +8,7 @@ import dev.convoy.types.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Marks a table whose rows and definition disagree after an accepted loss. The mark belongs to the
@@ -34,21 +35,32 @@ public record TableDamage(Cause cause, boolean isCopied) {
   /**
    * Throws XX001 if the table, or the table of the index, with {@code name} is damaged, and 57P03
    * while that is unknown.
+   *
+   * @param isRestoring whether the caller may use the tables of an unfinished logical restore
    */
-  public static void requireIntactRelation(CatalogContents contents, CatalogContents.Name name) {
+  public static void requireIntactRelation(
+      CatalogContents contents, CatalogContents.Name name, boolean isRestoring) {
     if (isPossibleIn(contents)) {
       Optional<Long> tableId =
           name.schema().equals(IndexDescriptor.STORAGE_SCHEMA)
               ? contents.findIndexByStorageName(name.name()).map(IndexDescriptor::tableId)
               : contents.findTable(name).map(TableDescriptor::tableId);
-      tableId.ifPresent(id -> requireIntactTable(contents, id));
+      tableId.ifPresent(
+          id ->
+              requireIntactTable(
+                  contents, id, mark -> isRestoring && RestoreState.isLogicalMark(mark)));
     }
   }
 
   /** As {@link #requireIntactRelation}, for all tables. */
   public static void requireIntactTables(CatalogContents contents) {
     if (isPossibleIn(contents)) {
-      contents.listTables().forEach(table -> requireIntactTable(contents, table.tableId()));
+      contents
+          .listTables()
+          .forEach(
+              table ->
+                  requireIntactTable(
+                      contents, table.tableId(), mark -> mark == RestoreState.UNPRIVILEGED_ID));
     }
   }
 
@@ -84,8 +96,9 @@ public record TableDamage(Cause cause, boolean isCopied) {
     }
   }
 
-  private static void requireIntactTable(CatalogContents contents, long tableId) {
-    RestoreState.rejectIncompleteTable(contents, tableId);
+  private static void requireIntactTable(
+      CatalogContents contents, long tableId, LongPredicate ignoresRestore) {
+    RestoreState.rejectIncompleteTable(contents, tableId, ignoresRestore);
     rejectMarkedTable(contents, tableId);
     if (PendingLoss.isInspectionPending(contents)) {
       throw new SqlException(

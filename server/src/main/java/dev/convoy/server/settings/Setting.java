@@ -36,6 +36,7 @@ public enum Setting {
   KEEP_ARGUMENT_COLLATION(
       Statement.CreateFunction.ARGUMENT_COLLATION_SETTING, "off", Setting::normalizeBoolean),
   RESTORE_MARKS_TABLES("convoy.restore_marks_tables", "off", Setting::normalizeBoolean),
+  RESTORE_MODE("convoy.restore_mode", "off", oneOf("off", "on", "mark", "unmark")),
   RESTORE_OWN_SETTINGS("convoy.restore_own_settings", "off", Setting::normalizeBoolean),
   RESTORE_MATERIALIZED_VIEWS("convoy.restore_materialized_views", "off", Setting::normalizeBoolean),
   SNAPSHOT_ID("convoy.snapshot_id", "0", Units.COUNT::normalize),

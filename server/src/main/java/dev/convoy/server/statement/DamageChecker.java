@@ -14,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  * Refuses a statement that uses the rows of a damaged table. It runs before any plan, index or
  * cached result is chosen, and sees the tables behind views.
  */
-record DamageChecker(CatalogContents contents) implements ReadListener {
+record DamageChecker(CatalogContents contents, boolean isRestoring) implements ReadListener {
+  DamageChecker(StatementContext context) {
+    this(context.snapshot().getContents(), context.isRestoring());
+  }
+
   @Override
   public void handleRead(String schema, String name, @Nullable ViewDescriptor enclosingView) {
-    TableDamage.requireIntactRelation(contents, new CatalogContents.Name(schema, name));
+    TableDamage.requireIntactRelation(
+        contents, new CatalogContents.Name(schema, name), isRestoring);
   }
 
   /** DROP and TRUNCATE pass, because they end the damage. */

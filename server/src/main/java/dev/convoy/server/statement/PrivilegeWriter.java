@@ -212,7 +212,7 @@ record PrivilegeWriter(
                     .toList(),
                 drop.isCascade(),
                 "DROP OWNED");
-    new DamageChecker(context.snapshot().getContents()).checkChanges(bound);
+    new DamageChecker(context).checkChanges(bound);
     new SubscribedTableGuard(context).checkChanges(bound);
     acquireLocks(RequiredLocks.createEffectLocks(context, bound));
     OutdatedWriteChecker.requireSameAttachments(

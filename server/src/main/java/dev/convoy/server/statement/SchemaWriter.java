@@ -144,14 +144,25 @@ public record SchemaWriter(StatementContext context) {
 
   /**
    * If {@code target} is a materialized view, raises 42809 unless its owner restores it, and marks
-   * it as populated. A restore from a repository also marks its tables as incomplete here.
+   * it as populated. A restore also marks its tables as incomplete here.
    */
   void prepareCopy(TableDescriptor target) {
+    String mode = context.settings().getValue(Setting.RESTORE_MODE);
     if (context.settings().isEnabled(Setting.RESTORE_MARKS_TABLES)) {
       context.authorizer().checkSuperuser("mark a table as incomplete");
       context
           .transaction()
           .putEntry(CatalogMap.RESTORED_TABLES, target.tableId(), RestoreState.UNPREPARED_ID);
+    } else if (mode.equals("mark") || mode.equals("unmark")) {
+      context.authorizer().checkOwner(Securable.of(target));
+      Long restoreId =
+          context.authorizer().isSuperuser()
+              ? RestoreState.LOGICAL_ID
+              : RestoreState.UNPRIVILEGED_ID;
+      context
+          .transaction()
+          .putEntry(
+              CatalogMap.RESTORED_TABLES, target.tableId(), mode.equals("mark") ? restoreId : null);
     }
     if (!(context.getCatalog().findRelation(target.schema(), target.name()).orElse(null)
             instanceof RelationDescriptor.Table view)

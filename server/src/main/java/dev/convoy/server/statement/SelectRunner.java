@@ -123,7 +123,7 @@ public final class SelectRunner {
             context.authorizer(), context.getCatalog(), statement, context.trace()));
     plan.reportReads(
         (schema, name, _) -> context.recordRead(new CatalogContents.Name(schema, name), true));
-    plan.reportReads(new DamageChecker(context.snapshot().getContents()));
+    plan.reportReads(new DamageChecker(context));
   }
 
   /** Visits few nodes, because a plan with shared inputs has exponentially many paths. */

@@ -158,7 +158,7 @@ public record StatementContext(
       List<Constant> parameters,
       Set<CatalogContents.Name> readNames) {
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
-    DamageChecker damageChecker = new DamageChecker(snapshot.getContents());
+    DamageChecker damageChecker = new DamageChecker(this);
     ReadListener listener =
         new ReadListener() {
           @Override
@@ -214,9 +214,13 @@ public record StatementContext(
   public void checkChanges(
       Statement.Bindable statement, List<Constant> parameters, BoundStatement bound) {
     new PrivilegeChecker(authorizer, getCatalog(), statement, trace).checkChanges(bound);
-    new DamageChecker(snapshot.getContents()).checkChanges(bound);
+    new DamageChecker(this).checkChanges(bound);
     new SubscribedTableGuard(this).checkChanges(bound);
     trace.setParameters(parameters);
+  }
+
+  boolean isRestoring() {
+    return !settings().getValue(Setting.RESTORE_MODE).equals("off");
   }
 
   public Binder createBinder() {

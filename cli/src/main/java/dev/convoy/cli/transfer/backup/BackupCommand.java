@@ -168,7 +168,10 @@ public final class BackupCommand implements Callable<Integer> {
     return storePlan(new BackupManifest(snapshotId, UNKNOWN_VERSION, List.of(), List.of()));
   }
 
-  /** Takes a new snapshot if a concurrent drop has made the position of a sequence unknown. */
+  /**
+   * Takes a new snapshot if a concurrent drop or setval has made the position of a sequence
+   * unknown.
+   */
   private BackupManifest createPlanWithRetries(Client client, int snapshotId)
       throws IOException, SQLException {
     for (int attemptNumber = 1; ; attemptNumber++) {

@@ -12,6 +12,7 @@ import com.google.common.base.Ascii;
 import dev.convoy.cli.migration.BackupMigration;
 import dev.convoy.cli.migration.SequenceUpgrade;
 import dev.convoy.cli.transfer.backup.RestoreProgress.EntryKind;
+import dev.convoy.cli.transfer.client.CallQualifier;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
@@ -61,6 +62,12 @@ final class DefinitionRestorer {
   private final List<Definition> sharedObjects;
   private final SourceColumnChecker sourceColumns;
   private final RestoreProgress progress;
+  private final TableMarker marker;
+  private final CallQualifier qualifier;
+  private final Set<String> loadedLabels;
+
+  /** The tables of the open transaction that will get rows. */
+  private final List<String> unmarkedLabels = new ArrayList<>();
 
   /** The kinds of definition that would fail the loading of the rows. */
   private final Set<String> kindsAfterRows;
@@ -77,12 +84,24 @@ final class DefinitionRestorer {
   private final Set<String> omittedViews = new HashSet<>();
   private final Set<String> earlyChecks = new HashSet<>();
 
-  DefinitionRestorer(RestoreSource source, List<String> tableNames, boolean isSuperuser) {
-    DefinitionSelector selector = new DefinitionSelector(source.definitions());
-    steps = RestoreSteps.listSteps(source.definitions());
+  DefinitionRestorer(
+      RestoreSource source,
+      List<String> tableNames,
+      boolean isSuperuser,
+      TableMarker marker,
+      CallQualifier qualifier) {
+    this.qualifier = qualifier;
+    List<Definition> definitions =
+        source.definitions().stream()
+            .map(definition -> definition.withSql(qualifier.qualifyCalls(definition.sql())))
+            .toList();
+    this.marker = marker;
+    loadedLabels = Set.copyOf(source.tableLabels());
+    DefinitionSelector selector = new DefinitionSelector(definitions);
+    steps = RestoreSteps.listSteps(definitions);
     selectedLabels = selector.selectLabels(tableNames);
     sharedObjects = selector.listSharedObjects(selectedLabels);
-    sourceColumns = new SourceColumnChecker(source.definitions());
+    sourceColumns = new SourceColumnChecker(definitions);
     progress = source.progressTable();
     // COPY FROM evaluates the checks, and fails for a role that row security binds.
     kindsAfterRows =
@@ -120,6 +139,8 @@ final class DefinitionRestorer {
       long stepBytes = estimateLoggedBytes(step);
       if (byteCount > 0 && byteCount + stepBytes > MAX_TRANSACTION_BYTES) {
         recordProgress(client, index, defaults);
+        marker.markTables(client, unmarkedLabels);
+        unmarkedLabels.clear();
         client.execute("COMMIT; BEGIN");
         byteCount = 0;
       }
@@ -133,6 +154,24 @@ final class DefinitionRestorer {
     }
     recordProgress(client, steps.size(), defaults);
     return true;
+  }
+
+  /** A function that another session has just created may have taken a built-in call. */
+  private void requireKnownFunctions(Client client, CallQualifier known) throws SQLException {
+    Set<String> names = new HashSet<>(CallQualifier.readFrom(client).functionNames());
+    names.removeAll(known.functionNames());
+    steps.stream()
+        .filter(step -> step.kind().equals("function"))
+        .map(step -> TableLabel.parse(step.table()).name())
+        .forEach(name -> names.remove(name.substring(0, name.lastIndexOf('('))));
+    CallQualifier added = new CallQualifier(names);
+    if (steps.stream()
+        .filter(this::isSelected)
+        .anyMatch(step -> !added.qualifyCalls(step.sql()).equals(step.sql()))) {
+      throw new SQLException(
+          "the functions " + names + " were created during the restore; run it again",
+          SqlState.SERIALIZATION_FAILURE.getCode());
+    }
   }
 
   /** A load skips a domain check that calls an invalid function, but a validation would fail. */
@@ -163,6 +202,7 @@ final class DefinitionRestorer {
   private void recordProgress(Client client, int nextIndex, DefaultPrivileges defaults)
       throws SQLException, IOException {
     resolveFailedSteps(client, defaults);
+    requireKnownFunctions(client, qualifier);
     progress.insertEntry(client, EntryKind.NEXT_STEP, Integer.toString(nextIndex));
     for (String omission : omissions) {
       progress.insertEntry(client, EntryKind.OMISSION, omission);
@@ -207,6 +247,9 @@ final class DefinitionRestorer {
     Matcher relation = CREATE_RELATION.matcher(step.sql());
     if (relation.lookingAt()) {
       if (tryCreateRelation(client, step)) {
+        if (loadedLabels.contains(step.table())) {
+          unmarkedLabels.add(step.table());
+        }
         defaults.resetPrivileges(
             Objects.requireNonNullElse(relation.group(1), SchemaNames.PUBLIC), relation.group(2));
       }
@@ -335,6 +378,7 @@ final class DefinitionRestorer {
    * that it leaves out. The default settings are last, since they would bind the restore.
    */
   List<String> completeObjects(Client client) throws SQLException {
+    CallQualifier latest = CallQualifier.readFrom(client);
     for (Definition step : steps) {
       if (kindsAfterRows.contains(step.kind())
           && isSelected(step)
@@ -342,10 +386,11 @@ final class DefinitionRestorer {
         if (step.kind().equals(FORCED_SECURITY_KIND)) {
           client.execute(step.sql());
         } else {
-          addCheck(client, step);
+          addCheck(client, step.withSql(latest.qualifyCalls(step.sql())));
         }
       }
     }
+    requireKnownFunctions(client, latest);
     for (Definition step : steps) {
       if (step.isDefaultSettings() && isSelected(step)) {
         client.execute(step.sql());

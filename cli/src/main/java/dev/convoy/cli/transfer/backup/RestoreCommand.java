@@ -2,6 +2,7 @@ package dev.convoy.cli.transfer.backup;
 
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.backup.RestoreProgress.EntryKind;
+import dev.convoy.cli.transfer.client.CallQualifier;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
 import dev.convoy.cli.transfer.client.TableLabel;
@@ -81,6 +82,8 @@ public final class RestoreCommand implements Callable<Integer> {
     client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
     client.changeSettingIfAllowed("convoy.allow_large_rows = on");
     client.execute("SET convoy.restore_materialized_views = on; SET check_function_bodies = off");
+    // A node of release 0.3.0 lacks the setting.
+    var _ = client.tryExecute("SET convoy.restore_mode = on");
     client.keepArgumentCollation();
     return client;
   }
@@ -90,16 +93,23 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, SQLException, ExecutionException, InterruptedException {
     RestoreProgress progressTable = source.progressTable();
     DefinitionRestorer definitions;
+    TableMarker marker;
     List<String> labels;
     try (Client client = openClient(0)) {
-      definitions = new DefinitionRestorer(source, tableNames, client.isSuperuser());
-      labels = createTables(client, source, definitions);
+      marker = TableMarker.create(client, this::openClient, connection.getHostCount());
+      definitions =
+          new DefinitionRestorer(
+              source, tableNames, client.isSuperuser(), marker, CallQualifier.readFrom(client));
+      labels = createTables(client, source, definitions, marker);
     }
     List<String> omissions = new ArrayList<>(loadRows(source, labels));
     try (Client client = openClient(0)) {
       omissions.addAll(progressTable.readEntries(client, EntryKind.OMISSION));
       client.execute("BEGIN");
       progressTable.dropTable(client);
+      if (source.isLogical()) {
+        marker.unmarkTables(client, labels);
+      }
       omissions.addAll(definitions.completeObjects(client));
       omissions.forEach(omission -> System.out.println("left out: " + omission));
       client.execute("COMMIT");
@@ -116,7 +126,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Creates the objects unless they exist, and returns the labels of the tables to load. */
   private List<String> createTables(
-      Client client, RestoreSource source, DefinitionRestorer definitions)
+      Client client, RestoreSource source, DefinitionRestorer definitions, TableMarker marker)
       throws SQLException, IOException {
     RestoreProgress progressTable = source.progressTable();
     if (progressTable.hasTable(client) != source.isResumed()) {
@@ -139,27 +149,16 @@ public final class RestoreCommand implements Callable<Integer> {
             .toList();
     if (hasCreatedObjects) {
       progressTable.recordTables(client, labels);
-      if (!source.isLogical()) {
-        markTables(client, labels);
+      if (source.isLogical()) {
+        marker.markTables(client, labels);
+      } else {
+        marker.markRepositoryTables(client, labels);
       }
     } else {
       progressTable.requireUnchangedTables(client, labels);
     }
     client.execute("COMMIT");
     return labels;
-  }
-
-  /** Makes the tables refuse statements from the commit that creates them on. */
-  private static void markTables(Client client, List<String> labels)
-      throws SQLException, IOException {
-    // A node of release 0.3.0 lacks the setting, and marks the tables when it starts to load them.
-    if (StatementRunner.findFailure(
-            client, "SET convoy.restore_marks_tables = on", StatementRunner.INVALID_DEFINITION)
-        .isEmpty()) {
-      for (String label : labels) {
-        var _ = client.copyIn("COPY " + TableLabel.qualifyName(label) + " FROM STDIN", _ -> {});
-      }
-    }
   }
 
   /** Leaves out each index that cannot hold a restored row. */

@@ -60,6 +60,13 @@ final class SharedObjects {
     return currentSql.equals(stored.sql())
         || switch (stored.kind()) {
           case "type" -> parseEnumValues(currentSql).containsAll(parseEnumValues(stored.sql()));
+          // Release 0.3.0 printed the path of the definition as a fixed one.
+          case "function" ->
+              currentSql
+                  .replaceFirst(
+                      " SET " + Pattern.quote(Statement.CreateFunction.FALLBACK_PATH_SETTING),
+                      " SET search_path")
+                  .equals(stored.sql());
           case "sequence" -> hasReachedPosition(currentSql, stored.sql());
           default -> false;
         };

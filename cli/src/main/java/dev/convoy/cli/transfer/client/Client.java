@@ -5,6 +5,7 @@ import dev.convoy.bench.client.Sql;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -196,6 +197,10 @@ public record Client(Connection connection) implements AutoCloseable {
             "SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = "
                 + SchemaFormatter.quoteLiteral(schema))
         .isEmpty();
+  }
+
+  public boolean hasClusterVersion(ClusterVersion version) throws SQLException {
+    return Sql.queryLong(connection, "SHOW convoy.cluster_version") >= version.number();
   }
 
   public boolean isSuperuser() throws SQLException {

@@ -162,6 +162,9 @@ public final class DumpImporter {
     if (owners.hasOwners()) {
       printOmission("the owners of all objects");
     }
+    if (session.hasEmptySearchPath()) {
+      objects.protectBuiltInCalls();
+    }
     parentByPartition.values().forEach(views::addPartitionedTable);
     if (!collation.isKept()) {
       // The definitions have used the default collation of the source, which may know all letters.
@@ -239,7 +242,7 @@ public final class DumpImporter {
   private Optional<String> tryDefinition(String sql) throws SQLException {
     Optional<String> reason =
         sql.startsWith("COMMENT ") ? Optional.empty() : objects.findOmittedCall(sql);
-    return reason.isPresent() ? reason : client.tryExecute(sql);
+    return reason.isPresent() ? reason : client.tryExecute(objects.qualifyCalls(sql));
   }
 
   private void addConstraint(String table, String constraintSql) throws SQLException {
@@ -282,7 +285,7 @@ public final class DumpImporter {
                   isNameUsed ? null : keyName));
     }
     statements.addAll(unnamedKeyStatements);
-    client.execute(String.join(";\n", statements));
+    client.execute(objects.qualifyCalls(String.join(";\n", statements)));
   }
 
   /** Returns whether a table, view, index or primary key of the cluster has {@code name}. */
@@ -362,8 +365,10 @@ public final class DumpImporter {
           registerRelation(matcher.group(1), unquoteName(matcher.group(2))), null, statement);
     } else if (matcher.usePattern(CREATE_VIEW).matches()) {
       session.checkLiterals(sql);
+      String label = registerRelation(matcher.group(1), unquoteName(matcher.group(2)));
+      owners.recordCreation(label);
       views.addView(
-          registerRelation(matcher.group(1), unquoteName(matcher.group(2))),
+          label,
           sql.startsWith("CREATE MATERIALIZED") ? ObjectKind.MATERIALIZED_VIEW : ObjectKind.VIEW,
           domains.expandCasts(matcher.group(3)));
     } else if (matcher.usePattern(SET_DEFAULT).matches()
@@ -424,7 +429,7 @@ public final class DumpImporter {
                 .formatted(matcher.group(3), matcher.group(2)));
       }
     }
-    if (WRITE_DEFINITION.matcher(sql).matches()) {
+    if (objects.collectOmittedCast(sql) || WRITE_DEFINITION.matcher(sql).matches()) {
       report.addWriteDifference(sql);
     } else {
       printOmission(sql);
@@ -460,6 +465,7 @@ public final class DumpImporter {
 
   private void collectTable(DumpedTable table) {
     String label = registerRelation(table.schema(), table.name());
+    owners.recordCreation(label);
     schemas.add(TableLabel.parse(label).schema());
     if (definitions.containsKey(label)) {
       throw new IllegalArgumentException(

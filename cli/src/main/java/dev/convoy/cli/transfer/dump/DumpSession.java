@@ -23,16 +23,25 @@ final class DumpSession {
   private static final Pattern SET =
       compilePattern("(?i)SET\\s+(\\w+)\\s*(?:=|TO\\s)\\s*'?(.*?)'?");
   private static final Pattern IGNORED =
-      compilePattern(
-          "\\\\(un)?restrict .*|SET SESSION AUTHORIZATION .*|SELECT pg_catalog\\.set_config\\('search_path', '', false\\)");
+      compilePattern("\\\\(un)?restrict .*|SET SESSION AUTHORIZATION .*");
 
   private String database = "";
   private String defaultSchema = "public";
   private String encoding = "UTF8";
   private boolean hasStandardStrings = true;
+  private boolean hasEmptySearchPath;
+
+  /** Returns whether a call without a schema is built in, outside quoted bodies. */
+  boolean hasEmptySearchPath() {
+    return hasEmptySearchPath;
+  }
 
   /** Returns false if {@code sql} does not concern the session. */
   boolean applyStatement(String sql) {
+    if (sql.equals("SELECT pg_catalog.set_config('search_path', '', false)")) {
+      hasEmptySearchPath = true;
+      return true;
+    }
     Matcher matcher = CONNECT.matcher(sql);
     if (matcher.matches()) {
       database = matcher.group(1);
@@ -53,6 +62,7 @@ final class DumpSession {
       case "standard_conforming_strings" -> hasStandardStrings = value.matches("(?i)on|true");
       case "client_encoding" -> encoding = value.matches("(?i)utf-?8|sql_ascii") ? encoding : value;
       case "search_path" -> {
+        hasEmptySearchPath = value.isEmpty();
         Matcher schema = Pattern.compile(NAME).matcher(value);
         defaultSchema = schema.lookingAt() ? unquoteName(schema.group()) : "public";
       }

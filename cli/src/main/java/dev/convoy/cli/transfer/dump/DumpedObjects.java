@@ -1,6 +1,7 @@
 package dev.convoy.cli.transfer.dump;
 
 import com.google.common.collect.Sets;
+import dev.convoy.cli.transfer.client.CallQualifier;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -33,6 +34,9 @@ final class DumpedObjects {
   private static final Pattern CALL =
       DumpSyntax.compilePattern(
           "(?<![\\p{L}\\p{N}_$]| REFERENCES )" + DumpSyntax.QUALIFIED_NAME + "\\s*+\\(");
+  private static final Pattern CREATE_CAST =
+      DumpSyntax.compilePattern(
+          "CREATE CAST \\(.*? AS " + DumpSyntax.QUALIFIED_NAME + ".*?\\) WITH FUNCTION .*");
   private static final Pattern LANGUAGE = Pattern.compile("\\sLANGUAGE ");
   private static final String PROBE_NAME = "convoy_import_probe";
 
@@ -58,6 +62,11 @@ final class DumpedObjects {
 
   /** Why each definition is left out. */
   private final Map<Definition, String> failures = new LinkedHashMap<>();
+
+  /** Matches a conversion to the target type of each cast that is left out, unless of a literal. */
+  private final List<Pattern> omittedCasts = new ArrayList<>();
+
+  private CallQualifier qualifier = new CallQualifier(Set.of());
 
   DumpedObjects(Client client) {
     this.client = client;
@@ -89,6 +98,41 @@ final class DumpedObjects {
             SqlText.unquoteName(match.group("name")),
             match.group("rest")));
     return true;
+  }
+
+  /** Returns false unless {@code sql} creates a cast, whose uses a built-in one could take. */
+  boolean collectOmittedCast(String sql) {
+    Matcher cast = CREATE_CAST.matcher(sql);
+    if (cast.matches()) {
+      omittedCasts.add(
+          Pattern.compile(
+              "(?i)(?:(?<!')::\\s*+|\\bAS\\s++)(?:%s\\.)?%s(?![\\p{L}\\p{N}_])"
+                  .formatted(DumpSyntax.NAME, Pattern.quote(cast.group(2)))));
+    }
+    return cast.matches();
+  }
+
+  /** Call it before {@link #createObjects} if the dump is written for an empty search path. */
+  void protectBuiltInCalls() throws SQLException {
+    qualifier =
+        new CallQualifier(
+            Stream.concat(
+                    CallQualifier.readFrom(client).functionNames().stream(),
+                    definitionsBySql.values().stream()
+                        .filter(Definition::isFunction)
+                        .map(Definition::name))
+                .collect(Collectors.toSet()));
+    definitionsBySql.replaceAll(
+        (sql, definition) ->
+            new Definition(
+                definition.kind(),
+                definition.schema(),
+                definition.name(),
+                qualifyCalls(sql).substring(sql.length() - definition.restSql().length())));
+  }
+
+  String qualifyCalls(String sql) {
+    return qualifier.qualifyCalls(sql);
   }
 
   /** Passes each domain that the cluster refuses to {@code replacedDomains}. */
@@ -169,6 +213,7 @@ final class DumpedObjects {
     for (Definition function : List.copyOf(failures.keySet())) {
       if (function.isFunction()
           && (!tryOmitCaller(function) || bindsNoOmittedCall(function))
+          && !usesOmittedCast(function.restSql())
           && !views.readsParentOnly(function.restSql())
           && !views.namesChangedTable(function.restSql())
           && client.tryExecute(function.formatCreation("CREATE", function.name())).isEmpty()) {
@@ -188,11 +233,19 @@ final class DumpedObjects {
   }
 
   private Optional<String> findOmittedCall(String sql, @Nullable Definition caller) {
+    // The definition of a domain begins with AS and its base type.
+    if (usesOmittedCast(sql.replaceFirst("^ AS ", ""))) {
+      return Optional.of("it may use a cast that is left out");
+    }
     return listOmittedCalls(sql, caller).stream()
         .findFirst()
         .map(
             omitted ->
                 "it may call %s.%s, which is left out".formatted(omitted.schema(), omitted.name()));
+  }
+
+  private boolean usesOmittedCast(String sql) {
+    return omittedCasts.stream().anyMatch(cast -> cast.matcher(sql).find());
   }
 
   /** Only the body of a function can omit the schema of a user's function. */

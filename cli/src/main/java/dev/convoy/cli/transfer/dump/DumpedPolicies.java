@@ -108,7 +108,7 @@ final class DumpedPolicies {
                   ? Optional.of(DumpedViews.PARENT_ONLY_REASON)
                   : objects.findOmittedCall(sql);
       if (failure.isEmpty()) {
-        failure = client.tryExecute(sql);
+        failure = client.tryExecute(objects.qualifyCalls(sql));
       }
       failure.ifPresent(
           reason ->

@@ -131,7 +131,7 @@ final class DumpedViews {
                   () ->
                       policies.findBypassedTable(
                           view, importingRole, table -> isReadAsOwner(table, sql, readRelations)));
-      return reason.isPresent() ? reason : client.tryExecute(converted);
+      return reason.isPresent() ? reason : client.tryExecute(objects.qualifyCalls(converted));
     } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
     }
