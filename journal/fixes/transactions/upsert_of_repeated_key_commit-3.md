@@ -6,4 +6,4 @@ Open. Found by independent test, commit-3.
 
 **Cause** (read). The lookup finds both versions, and the plan also updates the deleted one.
 
-No fix was tried. The fix of N9 stays, because it replaced wrong answers, and this error can be retried. `UpsertWaitTest.conflictsOnItsOwnRowIfItSeesTheKeyTwice` shows it.
+No fix was tried: a plan cannot tell the transaction's own row from the other, and choosing one by a window would replace the lookup by a scan. The fix of N9 stays, because it replaced wrong answers, and this error can be retried. `UpsertWaitTest.conflictsOnItsOwnRowIfItSeesTheKeyTwice` shows it.

@@ -234,6 +234,12 @@ public interface Transaction extends AutoCloseable {
    */
   void deferDuplicates();
 
+  /**
+   * As {@link #deferDuplicates}, and the duplicate also waits for the open writers of the keys that
+   * the statement inserts into the unique indexes of {@code table}.
+   */
+  void awaitUniqueKeysOnDuplicate(TableDescriptor table);
+
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);
 

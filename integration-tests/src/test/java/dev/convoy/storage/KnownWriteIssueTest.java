@@ -35,22 +35,6 @@ final class KnownWriteIssueTest {
     other.close();
   }
 
-  @Test
-  void truncatesAfterAnIndexWasCreated() throws Exception {
-    client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE known_orders");
-    other.execute("CREATE INDEX ON known_stock (n)");
-
-    expectOtherState("N36", "TRUNCATE known_stock; COMMIT", "00000");
-  }
-
-  @Test
-  void dropsATableAfterAnUpsertWithoutEffect() throws Exception {
-    client.execute("BEGIN; INSERT INTO known_orders SELECT 2, n FROM known_stock");
-    other.execute("INSERT INTO known_stock VALUES (1, 1) ON CONFLICT DO NOTHING");
-
-    expectOtherState("N36", "DROP TABLE known_stock; COMMIT", "00000");
-  }
-
   /** In PostgreSQL, the DROP waits for the reader. */
   @Test
   void updatesAfterTheMigrationOfATableThatItRead() throws Exception {
@@ -67,30 +51,6 @@ final class KnownWriteIssueTest {
         "batches-7",
         "INSERT INTO known_stock VALUES (1, 1), (1, 2) ON CONFLICT (id) DO UPDATE SET id = 10 + random() * 1000",
         "00000");
-  }
-
-  @Test
-  void reportsAConflictForTheUpdateOfAKeyThatItSeesTwice() throws Exception {
-    client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE known_stock");
-    other.execute("DELETE FROM known_stock");
-    client.execute("INSERT INTO known_stock VALUES (1, 1)");
-
-    expectOtherState("N9", "UPDATE known_stock SET n = 2", "40001");
-  }
-
-  @Test
-  void waitsForTheKeyOfAUniqueIndexBeforeItReportsADuplicate() throws Exception {
-    client.execute("ALTER TABLE known_stock ADD UNIQUE (n); INSERT INTO known_stock VALUES (3, 3)");
-    other.execute("BEGIN; INSERT INTO known_stock VALUES (2, 5)");
-    PendingStatement upsert =
-        PendingStatement.start(
-            client,
-            "INSERT INTO known_stock VALUES (9, 3), (1, 5) ON CONFLICT (n) DO UPDATE SET n = excluded.n",
-            other);
-    other.execute("COMMIT");
-
-    String actualState = upsert.awaitSqlState();
-    KnownIssues.expectFailure("batches-4", () -> assertThat(actualState).isEqualTo("00000"));
   }
 
   private void expectOtherState(String bugId, String sql, String expectedState) throws Exception {

@@ -6,6 +6,8 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LockTimeoutTest {
   @Test
@@ -26,6 +28,27 @@ class LockTimeoutTest {
       assertThat(holder.queryValue("SELECT count(*) || ' ' || sum(rate) FROM locked_rates"))
           .isEqualTo("3 1");
       holder.execute("DROP TABLE locked_rates");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE %s SET rate = 1", "LOCK TABLE %s"})
+  void findsNoDeadlockAmongWaitsThatHaveTimedOut(String lockSql) throws SQLException {
+    try (SqlClient first = TestCluster.getShared().connectAs(1, "convoy");
+        SqlClient second = TestCluster.getShared().connectAs(2, "convoy")) {
+      first.execute(
+          "CREATE TABLE first_rates AS SELECT 0 AS rate; CREATE TABLE second_rates AS SELECT 0 AS rate");
+      first.execute("BEGIN; " + lockSql.formatted("first_rates"));
+      second.execute("BEGIN; " + lockSql.formatted("second_rates"));
+      for (int attempt = 0; attempt < 8; attempt++) {
+        SqlClient waiter = attempt % 2 == 0 ? first : second;
+        waiter.execute("SAVEPOINT before_wait; SET LOCAL lock_timeout = '100ms'");
+        waiter.assertFails(
+            "55P03", lockSql.formatted(attempt % 2 == 0 ? "second_rates" : "first_rates"));
+        waiter.execute("ROLLBACK TO before_wait");
+      }
+      second.execute("ROLLBACK");
+      first.execute("ROLLBACK; DROP TABLE first_rates, second_rates");
     }
   }
 }

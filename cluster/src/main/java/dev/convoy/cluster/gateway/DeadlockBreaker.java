@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -65,9 +66,21 @@ final class DeadlockBreaker {
   }
 
   /** A restart of the statement would release the rows locked from {@code restartStatement} on. */
-  record RowWaiter(TransactionId transaction, int statementNumber, int restartStatement) {}
+  record RowWaiter(
+      TransactionId transaction,
+      int statementNumber,
+      int restartStatement,
+      IntPredicate isRolledBack) {
+    RowWaiter(TransactionId transaction, int statementNumber, int restartStatement) {
+      this(transaction, statementNumber, restartStatement, _ -> false);
+    }
+  }
 
-  /** {@code statementNumber} is that of a statement which would restart, or 0. */
+  /**
+   * A probe can outlive its wait, and must then count for no later one. So {@code statementNumber}
+   * is that of a statement which waits for a row, a negative hash of the start of a wait for a
+   * table, or 0 in any other soft probe.
+   */
   @Tag("Initiator")
   private record Initiator(TransactionId transaction, boolean isSoft, int statementNumber) {
     Initiator(TransactionId transaction, boolean isSoft) {
@@ -116,10 +129,13 @@ final class DeadlockBreaker {
 
   Action reportWait(RowWaiter waiter, CommandResult.Blocked blocked, long startNanos) {
     TransactionId transaction = waiter.transaction();
-    Initiator failing = new Initiator(transaction, false);
+    Initiator failing = new Initiator(transaction, false, waiter.statementNumber());
     Initiator restarting = new Initiator(transaction, true, waiter.statementNumber());
     List<Initiator> initiators = new ArrayList<>(List.of(failing));
     for (Probe probe : readProbes(transaction, startNanos)) {
+      if (waiter.isRolledBack().test(probe.statementNumber())) {
+        continue;
+      }
       Initiator initiator = probe.initiator();
       boolean isSoftWait = probe.statementNumber() >= waiter.restartStatement();
       if (initiator.equals(isSoftWait ? restarting : failing)) {
@@ -178,7 +194,8 @@ final class DeadlockBreaker {
       Set<LockRequest> waitingBlockers,
       long startNanos) {
     TransactionId waiter = request.transaction();
-    List<Initiator> initiators = new ArrayList<>(List.of(new Initiator(waiter, false)));
+    Initiator failing = new Initiator(waiter, false, Long.hashCode(startNanos) | Integer.MIN_VALUE);
+    List<Initiator> initiators = new ArrayList<>(List.of(failing));
     if (!request.lock().mode().isLocal()) {
       initiators.add(new Initiator(waiter, true));
     }
@@ -189,9 +206,9 @@ final class DeadlockBreaker {
       }
       if (!initiator.transaction().equals(waiter)) {
         initiators.add(initiator);
-      } else if (!initiator.isSoft()) {
+      } else if (initiator.equals(failing)) {
         return Action.FAIL;
-      } else if (probe.requestNumber() == request.number()) {
+      } else if (initiator.isSoft() && probe.requestNumber() == request.number()) {
         return Action.REQUEUE;
       }
     }

@@ -361,7 +361,13 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void deferDuplicates() {
-    context.getParticipants().setDefersDuplicates(true);
+    context.getParticipants().deferDuplicates();
+  }
+
+  @Override
+  public void awaitUniqueKeysOnDuplicate(TableDescriptor table) {
+    deferDuplicates();
+    context.getParticipants().setDuplicateHandler(() -> writes.sendUniqueKeys(table));
   }
 
   @Override
@@ -389,7 +395,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void finishStatement() {
     flush();
-    context.findParticipants().ifPresent(participants -> participants.setDefersDuplicates(false));
+    context.findParticipants().ifPresent(Participants::finishStatement);
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
   }
 

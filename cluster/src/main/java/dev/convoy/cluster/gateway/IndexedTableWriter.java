@@ -28,6 +28,7 @@ final class IndexedTableWriter {
   private final TableWriter table;
 
   private final List<IndexWriter> indexes = new ArrayList<>();
+  private final List<IndexWriter> uniqueWriters = new ArrayList<>();
   private final Supplier<List<Integer>> addressOrdinals;
 
   private final List<IndexDescriptor> uniqueIndexes = new ArrayList<>();
@@ -43,14 +44,18 @@ final class IndexedTableWriter {
     allIndexes.stream()
         .filter(maintainedIndexes::containsIndex)
         .forEach(
-            index ->
-                indexes.add(
-                    new IndexWriter(
-                        context,
-                        descriptor,
-                        index,
-                        allIndexes.size(),
-                        maintainedIndexes.wasReadyAtFirstWrite(index))));
+            index -> {
+              indexes.add(
+                  new IndexWriter(
+                      context,
+                      descriptor,
+                      index,
+                      allIndexes.size(),
+                      maintainedIndexes.wasReadyAtFirstWrite(index)));
+              if (index.descriptor().isUnique()) {
+                uniqueWriters.add(indexes.getLast());
+              }
+            });
     for (IndexState index : allIndexes) {
       if (index.descriptor().isUnique()) {
         uniqueIndexes.add(index.descriptor());
@@ -69,6 +74,7 @@ final class IndexedTableWriter {
                     true));
     // After the writers have read their spread keys: a dropped index has lost the newest ones.
     indexes.removeIf(IndexWriter::isIndexDropped);
+    uniqueWriters.retainAll(indexes);
     table =
         new TableWriter(
             context,
@@ -121,6 +127,11 @@ final class IndexedTableWriter {
     }
   }
 
+  /** Queues the buffered inserts of the unique indexes, for a statement that will fail. */
+  void sendUniqueKeys() {
+    uniqueWriters.forEach(IndexWriter::finish);
+  }
+
   /** Returns whether {@link #prepareTableRows} may be called. */
   boolean canDiscardShards() {
     return hasDeletes
@@ -162,12 +173,14 @@ final class IndexedTableWriter {
 
   /** Queues the check that no other transaction has deleted these rows. */
   void checkRows(Batch keys) {
+    context.participants().recordRowChecks();
     context.awaitMemory();
     table.checkRows(keys.getVector(0), table.computeShardIndexes(keys, 1));
   }
 
   /**
-   * Queues everything that is buffered, and returns the totals of the table and of each index.
+   * Queues everything that is buffered, and returns the totals of the table and of each index; none
+   * if the statement has only checked rows.
    *
    * @param allowsBackgroundWrites whether small writes are pipelined or deferred. With a unique
    *     index they are not, because a duplicate must fail its own statement.
@@ -197,7 +210,10 @@ final class IndexedTableWriter {
       participants.await(participants.drain());
       participants.deferWrites(deferred, context.metadata());
     }
-    return changes;
+    return changes.stream()
+            .allMatch(change -> change.insertedRowCount() == 0 && change.deletedRowCount() == 0)
+        ? List.of()
+        : changes;
   }
 
   /**

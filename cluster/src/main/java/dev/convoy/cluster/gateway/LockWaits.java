@@ -1,5 +1,8 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.storage.TransactionId;
@@ -9,11 +12,18 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The waits of one transaction for rows and tables, and their timeout. Thread-safe. */
 final class LockWaits implements WriteAdmission.Activity {
   /** The current waits, by the object that waits. */
   private final Map<Object, LockStatus.Wait> waits = new HashMap<>();
+
+  private final RangeSet<Integer> rolledBackStatements = TreeRangeSet.create();
+
+  /** The prepares that a leader has accepted provisionally, and no final reply has confirmed. */
+  private final AtomicInteger provisionalWriteCount = new AtomicInteger();
 
   private volatile Duration lockTimeout = Duration.ZERO;
   private volatile boolean isRetryPartial;
@@ -105,6 +115,25 @@ final class LockWaits implements WriteAdmission.Activity {
   /** Returns the first statement whose row locks a restart would release. */
   int getRestartStatement() {
     return restartStatement;
+  }
+
+  /** Both bounds are inclusive. */
+  synchronized void recordRollback(int firstStatement, int lastStatement) {
+    rolledBackStatements.add(Range.closedOpen(firstStatement, lastStatement + 1));
+  }
+
+  synchronized boolean isRolledBack(int statementNumber) {
+    return rolledBackStatements.contains(statementNumber);
+  }
+
+  /** {@code confirmation} completes normally once the write is known to hold its locks. */
+  void recordProvisionalWrite(CompletableFuture<?> confirmation) {
+    provisionalWriteCount.incrementAndGet();
+    var _ = confirmation.thenRun(provisionalWriteCount::decrementAndGet);
+  }
+
+  boolean hasProvisionalWrites() {
+    return provisionalWriteCount.get() > 0;
   }
 
   synchronized void setWait(Object waiter, LockStatus.Wait wait) {

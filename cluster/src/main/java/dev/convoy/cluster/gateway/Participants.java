@@ -47,7 +47,12 @@ final class Participants {
   private final PrepareSender sender;
   private final DeferredIndexWrites deferredWrites;
   private volatile boolean defersDuplicates;
-  private final AtomicReference<@Nullable SqlException> deferredDuplicate = new AtomicReference<>();
+  private volatile boolean hasRowChecks;
+  private volatile Runnable duplicateHandler = () -> {};
+
+  /** A failure that is thrown once the other prepares of the statement have ended. */
+  private final AtomicReference<@Nullable SqlException> deferredFailure = new AtomicReference<>();
+
   private CompletableFuture<Void> allRollbacks = CompletableFuture.allOf();
 
   private static final class Shard {
@@ -303,10 +308,14 @@ final class Participants {
   void await(CompletableFuture<Void> future) {
     try {
       Futures.await(future);
-      SqlException duplicate = deferredDuplicate.get();
-      if (duplicate != null) {
+      if (deferredFailure.get() != null) {
         Futures.await(drain());
-        fail(duplicate);
+        SqlException failure = Objects.requireNonNull(deferredFailure.get());
+        if (failure.getState() == SqlState.UNIQUE_VIOLATION) {
+          duplicateHandler.run();
+          Futures.await(drain());
+        }
+        fail(failure);
       }
     } catch (SqlException e) {
       fail(e);
@@ -314,9 +323,42 @@ final class Participants {
     checkFailure();
   }
 
+  /** As {@link #await}, between two batches. A statement with row checks continues to its end. */
+  void awaitCapacity(CompletableFuture<Void> capacity) {
+    if (!hasRowChecks) {
+      await(capacity);
+      return;
+    }
+    try {
+      Futures.await(capacity);
+    } catch (SqlException e) {
+      fail(e);
+    }
+    checkFailure();
+  }
+
   /** See {@link dev.convoy.cluster.Transaction#deferDuplicates}. */
-  void setDefersDuplicates(boolean isEnabled) {
-    defersDuplicates = isEnabled;
+  void deferDuplicates() {
+    defersDuplicates = true;
+  }
+
+  /** {@code handler} may queue further prepares, for which a deferred duplicate then waits too. */
+  void setDuplicateHandler(Runnable handler) {
+    duplicateHandler = handler;
+  }
+
+  /**
+   * Defers the conflicts and duplicates of the current statement, so that each of its row checks
+   * waits for the open deleters of its rows, whatever the other shards reply.
+   */
+  void recordRowChecks() {
+    hasRowChecks = true;
+  }
+
+  void finishStatement() {
+    defersDuplicates = false;
+    hasRowChecks = false;
+    duplicateHandler = () -> {};
   }
 
   /** Makes the queued writes stop, and later calls throw {@code cause}, until a rollback. */
@@ -325,7 +367,7 @@ final class Participants {
   }
 
   private void clearFailure() {
-    deferredDuplicate.set(null);
+    deferredFailure.set(null);
     requests.clearFailure();
   }
 
@@ -416,11 +458,12 @@ final class Participants {
 
     // Cleared first, so that a cancellation ends the wait for the shards.
     clearFailure();
-    defersDuplicates = false;
+    finishStatement();
     deferredWrites.discardWrites(firstStatement);
     // A rollback that overtook a background write would make that fail.
     awaitBackgroundWrites(_ -> true, false);
     sendRollback(firstStatement, lastStatement);
+    waits.recordRollback(firstStatement, lastStatement);
   }
 
   /**
@@ -615,8 +658,10 @@ final class Participants {
     synchronized (this) {
       shard.hasDiscardedWrite = true;
     }
-    if (defersDuplicates && cause.getState() == SqlState.UNIQUE_VIOLATION) {
-      deferredDuplicate.compareAndSet(null, cause);
+    if ((defersDuplicates || hasRowChecks) && cause.getState() == SqlState.UNIQUE_VIOLATION) {
+      deferredFailure.compareAndSet(null, cause);
+    } else if (hasRowChecks && cause.getConflictReason() == ConflictReason.CONCURRENT_UPDATE) {
+      deferredFailure.set(cause);
     } else {
       fail(cause);
     }

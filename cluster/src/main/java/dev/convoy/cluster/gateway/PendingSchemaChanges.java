@@ -58,7 +58,7 @@ final class PendingSchemaChanges {
       return;
     }
     boolean addsDefinitions = size.addChange(change).definitionBytes() > size.definitionBytes();
-    CatalogContents changed = applyToSnapshot(committed).applyChanges(List.of(change));
+    CatalogContents changed = SchemaOverlay.applyChange(applyToSnapshot(committed), change);
     CatalogLimit.checkEnumVersions(change, changed);
     if (addsDefinitions) {
       CatalogLimit.requireSize(committed, changed, maxCatalogBytes);

@@ -177,7 +177,12 @@ final class PrepareSender {
               () -> {
                 if (!entry.isDone()) {
                   request.succeed(
-                      () -> listener.recordAcceptance(entry.thenApply(this::requireAccepted)));
+                      () -> {
+                        CompletableFuture<ShardReply.Applied> confirmation =
+                            entry.thenApply(this::requireAccepted);
+                        waits.recordProvisionalWrite(confirmation);
+                        listener.recordAcceptance(confirmation);
+                      });
                 }
               });
     }
@@ -241,14 +246,7 @@ final class PrepareSender {
       if (request.getResult().isDone()) {
         finishWait();
       }
-      // A background write belongs to an earlier statement, which cannot restart.
-      int restartStatement = waits.getRestartStatement();
-      DeadlockBreaker.RowWaiter waiter =
-          new DeadlockBreaker.RowWaiter(
-              transaction,
-              write.statementNumber(),
-              write.statementNumber() >= restartStatement ? restartStatement : Integer.MAX_VALUE);
-      switch (gateway.getDeadlockBreaker().reportWait(waiter, blocked, firstBlockedNanos)) {
+      switch (reportWait(blocked)) {
         case WAIT -> {}
         case REQUEUE ->
             throw DeadlockBreaker.createFailure(
@@ -275,6 +273,23 @@ final class PrepareSender {
                                   continueWait(
                                       blocked, isHeld && !channel.carriesCommit(blocked.holder()))))
               .whenComplete((_, cause) -> failIfPresent(cause));
+    }
+
+    private DeadlockBreaker.Action reportWait(CommandResult.Blocked blocked) {
+      // The holder may have taken a table row whose provisional lock this transaction has lost. The
+      // final reply then ends this transaction, so the holder must not fail for the cycle.
+      if (write.table().isIndexStorage() && waits.hasProvisionalWrites()) {
+        return DeadlockBreaker.Action.WAIT;
+      }
+      // A background write belongs to an earlier statement, which cannot restart.
+      int restartStatement = waits.getRestartStatement();
+      DeadlockBreaker.RowWaiter waiter =
+          new DeadlockBreaker.RowWaiter(
+              transaction,
+              write.statementNumber(),
+              write.statementNumber() >= restartStatement ? restartStatement : Integer.MAX_VALUE,
+              waits::isRolledBack);
+      return gateway.getDeadlockBreaker().reportWait(waiter, blocked, firstBlockedNanos);
     }
 
     private void continueWait(CommandResult.Blocked blocked, boolean isHeld) {

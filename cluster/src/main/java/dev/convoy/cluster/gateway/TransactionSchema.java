@@ -107,10 +107,33 @@ final class TransactionSchema {
     getSchema().listIndexes(table.tableId()).forEach(index -> dropIndex(index.descriptor()));
   }
 
-  TableDescriptor truncateTable(TableDescriptor table) {
+  /**
+   * Returns the indexes that the commit must drop with the rows of {@code table}: the latest ones,
+   * which may have changed since a REPEATABLE READ snapshot. After a change of a unique index, it
+   * returns those of the snapshot, so that the transaction fails.
+   */
+  private List<IndexState> listRemovedIndexes(TableDescriptor table) {
     List<IndexState> indexes = getSchema().listIndexes(table.tableId());
+    if (!context.isRepeatableRead()
+        || context.getCommittedSchema().findTable(table.tableId()).isEmpty()) {
+      return indexes;
+    }
+    List<IndexState> latest = readLatestSchema().listIndexes(table.tableId());
+    return listUniqueIds(latest).equals(listUniqueIds(indexes)) ? latest : indexes;
+  }
+
+  private static List<Long> listUniqueIds(List<IndexState> indexes) {
+    return indexes.stream()
+        .map(IndexState::descriptor)
+        .filter(IndexDescriptor::isUnique)
+        .map(IndexDescriptor::getIndexId)
+        .toList();
+  }
+
+  TableDescriptor truncateTable(TableDescriptor table) {
+    List<IndexState> indexes = listRemovedIndexes(table);
     TableDescriptor created = table.withTableId(gateway.allocateTableId());
-    dropIndexes(table);
+    indexes.forEach(index -> dropIndex(index.descriptor()));
     changeSchema(new SchemaChange.ReplaceStorage(table, created, Long.MAX_VALUE, null));
     indexes.forEach(index -> createIndex(created, index.descriptor()));
     return created;

@@ -145,6 +145,14 @@ final class TransactionWrites {
     }
   }
 
+  /** See {@link IndexedTableWriter#sendUniqueKeys}. */
+  void sendUniqueKeys(TableDescriptor table) {
+    IndexedTableWriter writer = writers.get(table.tableId());
+    if (writer != null) {
+      writer.sendUniqueKeys();
+    }
+  }
+
   /** See {@link Transaction#tryDeleteRange}. {@code checkReads} runs before each write. */
   OptionalLong tryDeleteRange(
       TableDescriptor table, int ordinal, long minimum, long maximum, Runnable checkReads) {

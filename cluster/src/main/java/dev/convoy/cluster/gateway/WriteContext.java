@@ -43,6 +43,6 @@ record WriteContext(
 
   /** Waits until the transaction has memory for more rows. */
   void awaitMemory() {
-    participants.await(memory.getCapacity());
+    participants.awaitCapacity(memory.getCapacity());
   }
 }

@@ -2,7 +2,9 @@ package dev.convoy.cluster.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cluster.gateway.DeadlockBreaker.RowWaiter;
 import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.CommandResult.Blocked;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
@@ -16,6 +18,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DeadlockBreakerTest {
   /**
@@ -38,6 +41,37 @@ final class DeadlockBreakerTest {
   @Test
   void ignoresTheExpiredProbesOfEarlierWaits() throws InterruptedException {
     assertThat(findVictims("2 1 2", 2, Duration.ofMillis(350), false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresTheProbesOfAnEndedCycle(boolean hasOlderRestarted) {
+    TransactionId older = new TransactionId(1, 1);
+    TransactionId younger = new TransactionId(1, 2);
+    Blocked runningHolder = new Blocked(new TransactionId(1, 3), 1);
+    try (Transport transport =
+        Transport.start(
+            new TransportConfiguration(
+                1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
+      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of);
+      // With one startNanos for all waits, no unread probe expires on a slow machine.
+      long startNanos = System.nanoTime();
+      assertThat(
+              List.of(
+                  breaker.reportWait(
+                      new RowWaiter(younger, 2, 2), new Blocked(older, 1), startNanos),
+                  breaker.reportWait(
+                      new RowWaiter(older, 2, 2, statement -> hasOlderRestarted && statement == 1),
+                      new Blocked(younger, hasOlderRestarted ? 1 : 2),
+                      startNanos),
+                  breaker.reportWait(
+                      hasOlderRestarted
+                          ? new RowWaiter(younger, 2, 2)
+                          : new RowWaiter(younger, 3, 3),
+                      runningHolder,
+                      startNanos)))
+          .containsOnly(DeadlockBreaker.Action.WAIT);
+    }
   }
 
   /** Without {@code continuesWaits}, each report belongs to a new wait. */

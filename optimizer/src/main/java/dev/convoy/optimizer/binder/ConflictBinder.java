@@ -280,10 +280,21 @@ final class ConflictBinder {
               writes.policies.bindCheck(
                   new And(List.of(new Not(isNew), isWritten)), row, commands, true));
     }
+    List<Expression> address =
+        new ArrayList<>(
+            updatesRows ? writes.getRowAddress(existing, true) : writes.getRowKey(existing));
+    if (updatesRows && !violations.isEmpty() && context.properties.isVolatile(builder.getPlan())) {
+      // No second evaluation could tell that the proposed row is invalid, and not that of the
+      // action.
+      address.set(
+          0,
+          builder.computeColumn(
+              PlanBuilder.createGuarded(new IsNull(violations.getFirst()), address.getFirst())));
+    }
     return writes.createWrite(
         BoundStatement.WriteKind.INSERT,
         builder,
-        updatesRows ? writes.getRowAddress(existing, true) : writes.getRowKey(existing),
+        address,
         row,
         writes.createNamespace(writes.targetName, row),
         returning,

@@ -50,6 +50,10 @@ public record FailedUpsert(
       return;
     }
     try {
+      // UpsertChecks has waited if that was needed.
+      if (isConstraintViolation(failure) && UpsertChecks.isVolatileUpdate(bindInsert(onConflict))) {
+        return;
+      }
       checkProposedRows(bindInsert(null));
       checkRows(
           bindInsert(
@@ -61,6 +65,12 @@ public record FailedUpsert(
         throw later;
       }
     }
+  }
+
+  private static boolean isConstraintViolation(SqlException failure) {
+    return failure.getDetail() != null
+        && Set.of(SqlState.NOT_NULL_VIOLATION, SqlState.CHECK_VIOLATION)
+            .contains(failure.getState());
   }
 
   private static boolean isDataError(SqlException failure) {

@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.copy.NotNullConstraint;
 import dev.convoy.server.settings.Setting;
@@ -40,17 +41,46 @@ record UpsertChecks(
           RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
     }
     Batch written = RowWriter.selectRows(batch, isWritten);
-    if (writtenKeys == null) {
-      return written;
+    if (isVolatileUpdate(write)) {
+      checkConstraintsAfterWait(written);
     }
+    // An invalid row must raise its error also if it repeats a key.
+    return writtenKeys == null
+        ? written
+        : RowWriter.selectRows(written, writtenKeys.createInserter(checkConstraints(written)));
+  }
+
+  /** Returns whether {@link FailedUpsert} cannot compute the rows of {@code write} again. */
+  static boolean isVolatileUpdate(BoundStatement.Write write) {
+    return write.deletesRows() && new PlanProperties().isVolatile(write.query().plan());
+  }
+
+  /** Returns the table's columns of {@code written}. */
+  private Batch checkConstraints(Batch written) {
     int firstColumn = write.getAddressColumnCount();
     Batch rows =
         written.selectColumns(
             IntStream.range(firstColumn, firstColumn + write.table().columns().size()).toArray());
-    // An invalid row must raise its error also if it repeats a key.
     NotNullConstraint.checkRows(write.table(), rows);
     target.enforceChecks(rows);
-    return RowWriter.selectRows(written, writtenKeys.createInserter(rows));
+    return rows;
+  }
+
+  /**
+   * An invalid proposed row, which has no row id, fails at once. The result of an action fails only
+   * if no other transaction changes the rows from which it was computed.
+   */
+  private void checkConstraintsAfterWait(Batch written) {
+    try {
+      var _ = checkConstraints(written);
+    } catch (SqlException failure) {
+      IntPredicate isProposed = written.getVector(0)::isNull;
+      var _ = checkConstraints(RowWriter.selectRows(written, isProposed));
+      target.checkRows(
+          RowWriter.selectRows(written.selectColumns(new int[] {0, 1}), isProposed.negate()));
+      context.transaction().flush();
+      throw failure;
+    }
   }
 
   /**
@@ -80,6 +110,11 @@ record UpsertChecks(
    * proposed keys, so that a duplicate is a row that was inserted after the snapshot.
    */
   long detectConflicts(LongSupplier action) {
+    if (!(target instanceof ResidentTarget)
+        && write.conflictKeys().stream().anyMatch(key -> key.indexName() != null)) {
+      // The writer of a conflict key may commit, and the duplicate row then takes the action.
+      context.transaction().awaitUniqueKeysOnDuplicate(write.table());
+    }
     try {
       long rowCount = action.getAsLong();
       context.transaction().flush();

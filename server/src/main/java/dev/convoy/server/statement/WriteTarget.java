@@ -5,6 +5,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.Vector;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 sealed class WriteTarget permits ResidentTarget {
   final StatementContext context;
   final TableDescriptor table;
+  private long addressCount;
   private @Nullable CheckEnforcer enforcer;
   private List<DomainEnforcer> domainEnforcers = List.of();
 
@@ -79,6 +81,7 @@ sealed class WriteTarget permits ResidentTarget {
   }
 
   void deleteRows(Batch addresses) {
+    checkRepeatedKeys(addresses);
     context.transaction().deleteRows(table, addresses);
   }
 
@@ -89,7 +92,21 @@ sealed class WriteTarget permits ResidentTarget {
   }
 
   void updateRows(Batch addresses, Batch rows) {
+    checkRepeatedKeys(addresses);
     context.transaction().updateRows(table, addresses, rows);
+  }
+
+  /**
+   * If the snapshot has a key twice, another transaction has deleted one of its rows. That conflict
+   * must precede the duplicate key of their new versions.
+   */
+  private void checkRepeatedKeys(Batch addresses) {
+    addressCount += addresses.getRowCount();
+    if (addressCount > 1 && context.snapshot().getRepeatedKeyTableIds().contains(table.tableId())) {
+      Vector rowIds = addresses.getVector(0);
+      checkRows(RowWriter.selectRows(addresses, row -> !rowIds.isNull(row)));
+      context.transaction().flush();
+    }
   }
 
   void checkRows(Batch addresses) {
