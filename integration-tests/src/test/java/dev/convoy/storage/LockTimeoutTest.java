@@ -31,6 +31,24 @@ class LockTimeoutTest {
     }
   }
 
+  @Test
+  void freesTheRowLocksSinceTheLastSavepointAtAnError() throws SQLException {
+    try (SqlClient failed = TestCluster.getShared().connectAs(1, "convoy");
+        SqlClient other = TestCluster.getShared().connectAs(2, "convoy")) {
+      failed.execute(
+          "CREATE TABLE freed_rates AS SELECT id, 0 AS rate FROM generate_series(1, 2) id");
+      failed.execute("BEGIN; UPDATE freed_rates SET rate = 1 WHERE id = 1; SAVEPOINT before_error");
+      failed.execute("UPDATE freed_rates SET rate = 1 WHERE id = 2");
+      failed.assertFails("22012", "SELECT 1 / 0");
+      other.execute(
+          "SET lock_timeout = '300ms'; UPDATE freed_rates SET rate = rate + 10 WHERE id = 2");
+      other.assertFails("55P03", "UPDATE freed_rates SET rate = 5 WHERE id = 1");
+      failed.execute("ROLLBACK TO before_error; COMMIT");
+      assertThat(other.queryRows("TABLE freed_rates")).containsExactlyInAnyOrder("1|1", "2|10");
+      failed.execute("DROP TABLE freed_rates");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"UPDATE %s SET rate = 1", "LOCK TABLE %s"})
   void findsNoDeadlockAmongWaitsThatHaveTimedOut(String lockSql) throws SQLException {

@@ -164,10 +164,7 @@ final class UpsertWaitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    
-    "DROP INDEX docks_old, ''"
-  })
+  @CsvSource({"DROP INDEX docks_old, ''"})
   void truncatesWithTheIndexesOfTheLatestCatalog(String indexChange, String expectedNames)
       throws SQLException {
     client.execute("CREATE INDEX docks_old ON docks (load)");

@@ -7,15 +7,18 @@ import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Node 1 has the metadata group, and the nodes 2 to 4 have the only shard. */
 @Timeout(60)
 final class PipelinedPrepareTest {
-  /** Selects the requests that fail, by sender and endpoint name. */
+  /** Selects the requests that fail, by sender, and by endpoint name followed by the request. */
   private volatile BiPredicate<Integer, String> isDropped = (_, _) -> false;
 
   private volatile CompletableFuture<Void> replication = CompletableFuture.allOf();
@@ -128,11 +131,7 @@ final class PipelinedPrepareTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void commitsAfterTheLossOfTheLeaderUnlessItsKeyWasTaken(boolean isKeyTaken) {
-    int leaderId =
-        IntStream.of(2, 3, 4)
-            .filter(nodeId -> cluster.getReplica(nodeId, 0).isLeader())
-            .findFirst()
-            .orElseThrow();
+    int leaderId = findLeader();
     try (Transaction transaction = beginPipelined(1)) {
       accounts.insert(transaction, 9, 10, _ -> 5);
       replication = new CompletableFuture<>();
@@ -156,6 +155,68 @@ final class PipelinedPrepareTest {
     assertThat(accounts.read(1)).containsEntry(9L, isKeyTaken ? 0L : 5L);
   }
 
+  @Test
+  void failsOnlyTheTransactionThatLostItsLockInAnIndexDeadlock() {
+    var _ = IndexBuildTest.createIndex(accounts, 0, null);
+    IndexBuildTest.waitUntilReady(cluster);
+    List<Batch> addresses = List.of(readAddress(1), readAddress(2));
+    int leaderId = findLeader();
+    int followerId = leaderId == 2 ? 3 : 2;
+    try (Transaction older = beginPipelined(1);
+        Transaction younger = accounts.begin(followerId)) {
+      replication = new CompletableFuture<>();
+      addresses.forEach(address -> deleteRow(older, address));
+      isDropped = (senderId, name) -> senderId == 1 && name.startsWith("shard.append");
+      cluster.stop(leaderId);
+      replication.complete(null);
+      deleteRow(younger, addresses.getLast());
+      // The deferred index writes of older arrive: one is accepted, and one waits for younger.
+      isDropped =
+          (senderId, request) ->
+              senderId == 1
+                  && request.startsWith("shard.append")
+                  && !request.endsWith("previewId=0]");
+      TestCluster.waitUntil(
+          "both transactions hold an index row",
+          () -> cluster.getStore(followerId, 0).getPendingTransactions().size() == 2);
+      CompletableFuture<Void> delete =
+          CompletableFuture.runAsync(
+              () -> deleteRow(younger, addresses.getFirst()), Thread::startVirtualThread);
+      assertThat(Futures.awaitCompletion(delete, Duration.ofMillis(500))).isFalse();
+
+      isDropped = (_, _) -> false;
+      assertFailsWith(SqlState.SERIALIZATION_FAILURE, older::commit);
+      delete.join();
+      younger.commit();
+    }
+    assertThat(accounts.read(1)).containsOnlyKeys(0L, 3L);
+  }
+
+  private Batch readAddress(long id) {
+    try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+      BatchBuilder address = new BatchBuilder(Collections.nCopies(3, SqlType.BIGINT));
+      cluster
+          .scanTable(snapshot, accounts.table(), List.of(TableDescriptor.ROW_ID_ORDINAL, 0, 1))
+          .stream()
+          .filter(row -> row.get(1).equals(id))
+          .forEach(address::appendValues);
+      return address.toBatch();
+    }
+  }
+
+  private void deleteRow(Transaction transaction, Batch address) {
+    transaction.acquireSnapshot().close();
+    transaction.deleteRows(accounts.table(), address);
+    transaction.flush();
+  }
+
+  private int findLeader() {
+    return IntStream.of(2, 3, 4)
+        .filter(nodeId -> cluster.getReplica(nodeId, 0).isLeader())
+        .findFirst()
+        .orElseThrow();
+  }
+
   private Transaction beginPipelined(int nodeId) {
     Transaction transaction = accounts.begin(nodeId);
     transaction.setUsesBackgroundWrites(true);
@@ -171,7 +232,7 @@ final class PipelinedPrepareTest {
           }
           @SuppressWarnings("unchecked") // The request has the endpoint's type.
           Endpoint<Object, Object> endpoint = (Endpoint<Object, Object>) arguments[1];
-          if (isDropped.test(transport.getLocalNodeId(), endpoint.name())) {
+          if (isDropped.test(transport.getLocalNodeId(), endpoint.name() + " " + arguments[2])) {
             return CompletableFuture.failedFuture(
                 Futures.createUnavailable("the test drops this request"));
           }

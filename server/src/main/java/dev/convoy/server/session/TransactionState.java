@@ -16,6 +16,8 @@ import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A session's transaction, its savepoints, and the settings, which are transactional too. */
@@ -30,6 +32,8 @@ final class TransactionState {
       long byteCount) {}
 
   private static final int ENTRY_BYTES = 96;
+
+  private static final long FAILURE_ROLLBACK_TIMEOUT_MILLIS = 1000;
 
   private final Cluster cluster;
   private final SessionActivity activity;
@@ -300,7 +304,31 @@ final class TransactionState {
       objects.closeAllPortals();
       discardWrites();
     } else {
-      getTransaction().releaseLocksAfter(savepoints.getLast().writes());
+      Transaction.Savepoint savepoint = savepoints.getLast().writes();
+      tryRollback(getTransaction(), savepoint);
+      getTransaction().releaseLocksAfter(savepoint);
+    }
+  }
+
+  /** An unavailable shard must not delay an error, so ROLLBACK TO may have to do the rest. */
+  private static void tryRollback(Transaction failed, Transaction.Savepoint savepoint) {
+    CompletableFuture<Void> rollback = new CompletableFuture<>();
+    CompletableFuture<Void> cancellation =
+        rollback
+            .orTimeout(FAILURE_ROLLBACK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .exceptionallyAsync(
+                cause -> {
+                  failed.cancelWrites(SqlException.from(cause));
+                  return null;
+                },
+                Thread::startVirtualThread);
+    try {
+      failed.rollbackToSavepoint(savepoint);
+    } catch (SqlException _) {
+      // ROLLBACK TO repeats the rollback, and reports its error.
+    } finally {
+      rollback.complete(null);
+      cancellation.join();
     }
   }
 
