@@ -259,6 +259,30 @@ class StatementOutcomeTest extends WireProtocolFixture {
   }
 
   @Test
+  void resolvesTheNamesOfAPreparedStatementAgainInAnotherZone() throws SQLException {
+    other.execute("BEGIN; SET LOCAL TIME ZONE 'UTC'");
+    for (String tenant : List.of("north", "south")) {
+      other.execute(
+          """
+          CREATE ROLE %1$s; CREATE SCHEMA AUTHORIZATION %1$s;
+          CREATE FUNCTION %1$s.get_tenant() RETURNS text RETURN '%1$s'"""
+              .formatted(tenant));
+    }
+    other.execute("SET LOCAL ROLE north");
+    other.execute(
+        "PREPARE by_tenant AS SELECT get_tenant(), extract(epoch FROM TIMESTAMPTZ '1970-01-01 01:00')::int");
+    other.execute("SET LOCAL TIME ZONE 'Asia/Tokyo'");
+    assertThat(other.queryValue("EXECUTE by_tenant")).isEqualTo("north|3600");
+    other.execute("SET LOCAL ROLE south");
+    assertThat(other.queryValue("EXECUTE by_tenant")).startsWith("south|");
+    other.execute("RESET ROLE; SET LOCAL search_path = north");
+    assertThat(other.queryValue("EXECUTE by_tenant")).isEqualTo("north|-28800");
+    other.execute("SET LOCAL TIME ZONE 'UTC'; SET LOCAL search_path = south");
+    assertThat(other.queryValue("EXECUTE by_tenant")).isEqualTo("south|3600");
+    other.execute("ROLLBACK");
+  }
+
+  @Test
   void describesASchemaChangeWithoutResolvingItsNames() throws IOException {
     sendParse("ALTER TABLE outcomes ADD COLUMN spare text");
     sendMessage('D', "S\0");

@@ -303,7 +303,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
         new PreparedQuery(
             statements.isEmpty() ? null : statements.getFirst(),
             ParameterDecoder.readTypes(message, session));
-    query.setDefinitionContext(session.getFormatContext());
+    query.setDefinitionContext(session);
     session.checkAllowed(query);
     boolean isAnalysisDeferred = query.isAnalyzedAtParse() && "BD".indexOf(peekNextType()) >= 0;
     if (query.isAnalyzedAtParse() && !isAnalysisDeferred) {

@@ -6,6 +6,8 @@ import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
@@ -34,6 +36,8 @@ public final class PreparedQuery {
   private Map<Integer, ColumnDescriptor> inferredDomains = Map.of();
   private @Nullable ResultColumns describedColumns;
   private @Nullable EvaluationContext definitionContext;
+  private String definitionPath = "";
+  private String rewritingRole = "";
   private @Nullable ParsedStatement withAbsoluteLiterals;
 
   /**
@@ -139,21 +143,34 @@ public final class PreparedQuery {
     return parsed;
   }
 
-  /** Sets the context in which the statement's time literals get their values. */
-  public void setDefinitionContext(EvaluationContext context) {
-    definitionContext = context;
+  /** Gives the statement's time literals their values in the present state of {@code session}. */
+  public void setDefinitionContext(Session session) {
+    definitionContext = session.getFormatContext();
+    definitionPath = session.getSettings().getValue(Setting.SEARCH_PATH);
+    withAbsoluteLiterals = null;
   }
 
   /**
-   * Returns the statement to bind in {@code timeZone}. If it was prepared in another time zone,
-   * {@code literalFixer} rewrites it once for the context of its definition.
+   * Returns the statement to bind in {@code session}. If it was prepared in another time zone,
+   * {@code literalFixer} rewrites it for the context of its definition. As in PostgreSQL, a change
+   * of the search path defines it again.
    */
   ParsedStatement getStatementForZone(
-      String timeZone, Function<EvaluationContext, ParsedStatement> literalFixer) {
+      Session session, Function<EvaluationContext, ParsedStatement> literalFixer) {
+    Settings settings = session.getSettings();
+    if (definitionContext != null
+        && !definitionPath.equals(settings.getValue(Setting.SEARCH_PATH))) {
+      setDefinitionContext(session);
+    }
+    // The rewritten text names the schemas that the role has found.
+    if (!rewritingRole.equals(settings.getValue(Setting.ROLE))) {
+      rewritingRole = settings.getValue(Setting.ROLE);
+      withAbsoluteLiterals = null;
+    }
     if (withAbsoluteLiterals == null
         && definitionContext != null
         && isAnalyzedAtParse()
-        && !definitionContext.timeZone().equals(timeZone)) {
+        && !definitionContext.timeZone().equals(settings.getValue(Setting.TIME_ZONE))) {
       withAbsoluteLiterals = literalFixer.apply(definitionContext);
     }
     return requireNonNullElse(withAbsoluteLiterals, parsed);

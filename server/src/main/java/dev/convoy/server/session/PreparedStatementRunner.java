@@ -28,7 +28,7 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
                         prepare.parameterTypes().stream()
                             .map(binder::resolveParameterType)
                             .toList())));
-    query.setDefinitionContext(session.getFormatContext());
+    query.setDefinitionContext(session);
     var _ = session.analyzeQuery(query);
     objects.addPreparedQuery(prepare.name(), query);
   }
@@ -44,9 +44,7 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
 
   /** Returns the statement of {@code query}, whose time literals ignore a later SET TIME ZONE. */
   ParsedStatement getExecutableStatement(PreparedQuery query) {
-    return query.getStatementForZone(
-        session.getSettings().getValue(Setting.TIME_ZONE),
-        context -> makeLiteralsAbsolute(query, context));
+    return query.getStatementForZone(session, context -> makeLiteralsAbsolute(query, context));
   }
 
   /** Returns the parameters of {@code portal}, whose times ignore a SET TIME ZONE after Bind. */
