@@ -14,6 +14,6 @@ A first fix changed the result of the loss entry, and so left the bug open until
 
 A node that still runs 0.3.0 deletes at once, so the command refuses a loss of shards while such a node runs and another map exists. It cannot make that check for a loss of metadata, where the builds are unknown.
 
-**Test.** `ReshardingFaultTest.recoversTheRetiredShardsAfterLossOfNewShard` and `recoversTheTargetShardsAfterLossOfSourceShard`, at both cluster versions. No test covers the cancellation.
+**Test.** `ReshardingFaultTest.recoversTheRetiredShardsAfterLossOfNewShard` and `recoversTheTargetShardsAfterLossOfSourceShard`, at both cluster versions. The tester's script also passes on a cluster that 0.3.0 has founded and that is not finalized. No test covers the cancellation, or the refusal beside 0.3.0.
 
 **Cost.** Each node makes its own copy, so with three replicas the recovered tables can hold a row three times. A node that was down since a cancelled resharding also copies those shards. A deletion needs one metadata read.

@@ -11,6 +11,6 @@ Found by independent test, disks-1.
 **Test.** `SharedLogFaultTest.repeatsTheWritesOfBothFilesAfterFailedSync` and `repeatsWritesWhoseFailureAnotherDescriptorHasConsumed`.
 
 **A regression of the fix of disks-3.** The tester's script then could not connect in seven of nine runs. The copy of a failing log had deleted the old file, and ext4 gave its failing blocks to the next copy and to the metadata log.
-The old file now stays as `archived-shard-*`, once for each log file. `SharedLogFaultTest.keepsTheFailingFileOfCopiedLog` shows that.
+The old file now stays as `archived-shard-*`, once for each log file. `SharedLogFaultTest.keepsTheFailingFileOfCopiedLog` shows that, and the script then kept all rows in four of four runs.
 
 **Cost.** Each append is copied to the page cache twice, and stays on the heap until its checkpoint: usually up to 8 MiB a node, and at most 64 MiB. Speed was not measured.
