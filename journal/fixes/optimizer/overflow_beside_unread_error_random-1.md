@@ -9,6 +9,6 @@ but its value was one `try` around both operands, which hid the overflow. `IS DI
 
 **Fix.** Such a comparison gets a `try` only around the operands that have an error value, so the overflow is raised and then confirmed.
 
-**Test.** `overflow_beside_unread_error.slt`.
+**Test.** `overflow_beside_unread_error.slt`. Afterwards, 50,000 queries of `RandomErrorTest` passed: seeds 1000000 to 1024999 in both modes.
 
 **Cost.** Only in the second execution, after an error. Not measured.

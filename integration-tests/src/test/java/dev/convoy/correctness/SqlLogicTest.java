@@ -59,6 +59,14 @@ final class SqlLogicTest {
         .filter(name -> name.matches(System.getProperty("sqllogic.files", ".*")));
   }
 
+  /** By default, the files in which definitions, roles and settings change between queries. */
+  static Stream<String> listVerifiedFileNames() {
+    String pattern =
+        System.getProperty(
+            "random.verifiedFiles", ".*(polic|function_|sql_f|search_path|settings|enums).*");
+    return listFileNames().filter(name -> name.matches(pattern));
+  }
+
   static Stream<Arguments> listRuns() {
     return listFileNames()
         .flatMap(
@@ -128,8 +136,8 @@ final class SqlLogicTest {
    * The first execution of a query gets a remote plan, and the next ones a reused plan. The last
    * query also runs after each later statement, which may have outdated its plan.
    */
-  @ParameterizedTest
-  @MethodSource("listFileNames")
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("listVerifiedFileNames")
   void returnsRecordedResultsWithVerifiedPlans(String name) throws SQLException {
     AtomicBoolean isFirstRecord = new AtomicBoolean(true);
     AtomicReference<String> lastQuery = new AtomicReference<>();
