@@ -10,6 +10,7 @@ import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -64,28 +65,14 @@ final class KnownTransferIssueTest {
   }
 
   @Test
-  void restoresAKeyWhoseNameAndDefaultNameAreInUse() throws Exception {
-    CommandResult result =
+  void keepsTheNameOfAKeyThatALaterTableHasTaken() throws Exception {
+    var _ =
         restoreBackupOf(
             """
             CREATE TABLE lanes (id integer CONSTRAINT depots PRIMARY KEY);
             CREATE TABLE stops (id integer CONSTRAINT lanes_pkey PRIMARY KEY); CREATE TABLE depots (id integer)""");
-    KnownIssues.expectFailure(
-        "backups-4", () -> assertThat(result.output()).doesNotContain("already exists"));
-  }
-
-  @Test
-  void restoresARowThatFailsAnUnvalidatedCheckOfASharedDomain() throws Exception {
-    client.execute(
-        """
-        CREATE SCHEMA yard; CREATE DOMAIN yard.weight AS integer; CREATE TABLE crates (weight yard.weight, id integer);
-        INSERT INTO crates VALUES (-1); ALTER DOMAIN yard.weight ADD CHECK (VALUE > 0) NOT VALID""");
-    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
-    client.execute("DROP TABLE crates");
-    CommandResult result =
-        runCommand(cluster, "restore", "--directory", directory, "--table=crates");
-    KnownIssues.expectFailure(
-        "archive-5", () -> assertThat(result.output()).doesNotContain("violates check constraint"));
+    List<String> names = client.queryRows("SELECT conname FROM pg_constraint WHERE contype = 'p'");
+    KnownIssues.expectFailure("backups-4", () -> assertThat(names).contains("depots"));
   }
 
   @Test

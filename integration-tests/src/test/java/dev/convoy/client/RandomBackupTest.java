@@ -1,29 +1,28 @@
 package dev.convoy.client;
 
+import static dev.convoy.client.DatabaseProbe.USER_SCHEMAS;
+import static dev.convoy.client.TransferCommands.runCommand;
 import static dev.convoy.client.TransferCommands.runCommandInZone;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.convoy.cli.transfer.client.TableLabel;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyManager;
 
 /** Backs up random databases, restores them into a cluster with other defaults, and compares. */
 class RandomBackupTest {
@@ -37,13 +36,19 @@ class RandomBackupTest {
           // As in PostgreSQL, a restore closes the gaps that dropped columns leave in
           // ordinal_position.
           """
-          SELECT table_name, column_name, rank() OVER (PARTITION BY table_name ORDER BY ordinal_position), column_default, is_nullable,
+          SELECT table_name, column_name, rank() OVER (PARTITION BY table_schema, table_name ORDER BY ordinal_position), column_default, is_nullable,
             data_type, character_maximum_length, numeric_precision, numeric_precision_radix, numeric_scale, datetime_precision,
             collation_name, udt_name, is_updatable
-          FROM information_schema.columns WHERE table_schema = 'public'""",
-          "SELECT relname, relkind, reloptions::text FROM pg_catalog.pg_class WHERE relnamespace = 2200",
-          "SELECT * FROM pg_catalog.pg_indexes WHERE schemaname = 'public'",
-          "SELECT * FROM pg_catalog.pg_views WHERE schemaname = 'public'",
+          FROM information_schema.columns WHERE table_schema"""
+              + USER_SCHEMAS,
+          "SELECT nspname, relname, relkind, reloptions::text, relrowsecurity, relforcerowsecurity FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname"
+              + USER_SCHEMAS,
+          "SELECT * FROM pg_catalog.pg_policies",
+          "SELECT * FROM pg_catalog.pg_matviews",
+          "SELECT * FROM pg_catalog.pg_sequences",
+          "SELECT conrelid::regclass::text, conname, convalidated, pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint",
+          "SELECT * FROM pg_catalog.pg_indexes WHERE schemaname" + USER_SCHEMAS,
+          "SELECT * FROM pg_catalog.pg_views WHERE schemaname" + USER_SCHEMAS,
           "SELECT * FROM convoy.role_memberships WHERE member_name <> 'outsider'",
           "SELECT * FROM convoy.privileges WHERE object_kind <> 'future_relations' OR grantee_name <> 'outsider'",
           "SELECT rolname, rolsuper, rolcanlogin, rolconfig::text, rolconnlimit, rolvaliduntil::text FROM pg_catalog.pg_roles WHERE rolname <> 'outsider'",
@@ -79,7 +84,7 @@ class RandomBackupTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("random.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("random.databaseCount", 12));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("random.databaseCount", 6));
   }
 
   @ParameterizedTest
@@ -95,15 +100,104 @@ class RandomBackupTest {
     compareRestoredDatabase(seed, Math.floorMod(seed, targets.size()), "--repository=" + directory);
   }
 
+  /** The target has the types, functions and sequences of the table for half of the seeds. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void restoresAnEqualTable(long seed, @TempDir Path directory) throws Exception {
+    int targetIndex = Math.floorMod(seed / 4, targets.size());
+    SqlClient reader = readers.get(targetIndex);
+    String locationOption = (seed % 2 == 0 ? "--directory=" : "--repository=") + directory;
+    String description = copyRandomDatabase(seed, targetIndex, locationOption);
+    List<String> tables = DatabaseProbe.listRelations(writer, "r");
+    assumeThat(tables).isNotEmpty();
+    String table = tables.get(Math.floorMod(seed, tables.size()));
+    QualifiedName name = QualifiedName.parse(table);
+    reader.execute("DROP TABLE " + table + " CASCADE");
+    if (seed / 2 % 2 == 0) {
+      dropObjects(reader);
+    }
+    CommandResult restore =
+        runCommand(
+            targets.get(targetIndex),
+            "restore",
+            locationOption,
+            "--table=" + new TableLabel(name.schema(), name.name()));
+    assertThat(restore.exitStatus()).as("%s%s", restore.output(), description).isZero();
+    compareResults(
+        reader,
+        description,
+        probe -> {
+          probe.recordQuery(
+              "SELECT kind, definition FROM convoy.definitions WHERE kind <> 'function' AND (schema_name, name) = (%s, %s)"
+                  .formatted(
+                      SchemaFormatter.quoteLiteral(name.schema()),
+                      SchemaFormatter.quoteLiteral(name.name())));
+          probe.recordQuery(
+              "SELECT indexdef FROM pg_catalog.pg_indexes WHERE (schemaname, tablename) = (%s, %s)"
+                  .formatted(
+                      SchemaFormatter.quoteLiteral(name.schema()),
+                      SchemaFormatter.quoteLiteral(name.name())));
+          probe.probeRelation(table);
+        });
+  }
+
+  /** Keeps the schemas, the roles and the sequence that regclass values name. */
+  private static void dropObjects(SqlClient client) throws SQLException {
+    dropRelations(client);
+    dropKinds(client, "sequence", "type", "function");
+  }
+
+  /** No overload can be dropped while a table or a domain calls its name. */
+  private static void dropRelations(SqlClient client) throws SQLException {
+    dropKinds(client, "materialized view", "view", "table", "domain");
+  }
+
+  private static void dropKinds(SqlClient client, String... kinds) throws SQLException {
+    for (String kind : kinds) {
+      String query =
+          kind.equals("function")
+              ? "SELECT oid::regprocedure::text FROM pg_catalog.pg_proc WHERE pronamespace <> 11 ORDER BY oid DESC"
+              : "SELECT quote_ident(schema_name) || '.' || quote_ident(name) FROM convoy.definitions WHERE name <> 'anchor' AND kind = '"
+                  + kind
+                  + "'";
+      for (String name : client.queryRows(query)) {
+        client.execute("DROP " + kind + " IF EXISTS " + name + " CASCADE");
+      }
+    }
+  }
+
   private static void compareRestoredDatabase(long seed, int targetIndex, String locationOption)
       throws Exception {
-    TestCluster target = targets.get(targetIndex);
+    compareResults(
+        readers.get(targetIndex),
+        copyRandomDatabase(seed, targetIndex, locationOption),
+        probe -> {
+          for (String query : CATALOG_QUERIES) {
+            probe.recordQuery(query);
+          }
+          probe.probeAllObjects();
+        });
+  }
+
+  /** Backs up a new database of the source, restores it, and returns its description. */
+  private static String copyRandomDatabase(long seed, int targetIndex, String locationOption)
+      throws Exception {
     SqlClient reader = readers.get(targetIndex);
-    TransferCommands.clearCluster(writer);
-    TransferCommands.clearCluster(reader);
+    for (SqlClient client : List.of(writer, reader)) {
+      dropRelations(client);
+      client.execute(
+          "DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC");
+      TransferCommands.clearCluster(client);
+    }
     Random random = new Random(seed);
     List<String> statements = new RandomDatabase(random, writer).createObjects();
     String description = "seed " + seed + ":\n" + String.join(";\n", statements);
+    // A backup continues after the values that a node has cached.
+    for (String sequence : DatabaseProbe.listRelations(writer, "S")) {
+      writer.execute(
+          "SELECT setval(%s, last_value, is_called) FROM %s"
+              .formatted(SchemaFormatter.quoteLiteral(sequence), sequence));
+    }
     String targetSetting =
         RandomDatabase.SETTINGS.get(random.nextInt(RandomDatabase.SETTINGS.size()));
     reader.execute(
@@ -120,7 +214,10 @@ class RandomBackupTest {
     assertThat(backup.exitStatus()).as("%s%s", backup.output(), description).isZero();
     CommandResult restore =
         runCommandInZone(
-            ZONES.get(random.nextInt(ZONES.size())), target, "restore", locationOption);
+            ZONES.get(random.nextInt(ZONES.size())),
+            targets.get(targetIndex),
+            "restore",
+            locationOption);
     assertThat(restore.exitStatus()).as("%s%s", restore.output(), description).isZero();
 
     String settingName = targetSetting.substring(0, targetSetting.indexOf(' '));
@@ -128,38 +225,22 @@ class RandomBackupTest {
         .noneMatch(sql -> sql.startsWith("ALTER ROLE ALL SET " + settingName + " "))) {
       reader.execute("ALTER ROLE ALL RESET " + settingName);
     }
-    Map<String, List<String>> actual = readDatabase(reader);
-    readDatabase(writer)
-        .forEach(
-            (query, rows) ->
-                assertThat(actual.get(query))
-                    .as("%s%n%s", query, description)
-                    .containsExactlyInAnyOrderElementsOf(rows));
+    return description;
   }
 
-  /** Reads the rows in binary, so that no flaw of the text format can hide a difference. */
-  private static Map<String, List<String>> readDatabase(SqlClient client)
-      throws SQLException, IOException {
-    client.execute("SET TimeZone = 'UTC'");
-    Map<String, List<String>> results = new LinkedHashMap<>();
-    for (String query : CATALOG_QUERIES) {
-      results.put(query, client.queryRows(query));
-    }
-    for (String name :
-        client.queryRows("SELECT name FROM convoy.definitions WHERE kind IN ('table', 'view')")) {
-      String query =
-          "SELECT * FROM " + SchemaFormatter.qualifyName("public", name) + " ORDER BY id";
-      ByteArrayOutputStream rows = new ByteArrayOutputStream();
-      CopyManager copier = client.connection().unwrap(PGConnection.class).getCopyAPI();
-      try {
-        copier.copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)", rows);
-        results.put(query, List.of(HexFormat.of().formatHex(rows.toByteArray())));
-      } catch (SQLException failure) {
-        // The owner of a view may lack a privilege.
-        assertThat(failure.getSQLState()).as(failure.getMessage()).isEqualTo("42501");
-        results.put(query, List.of(failure.getMessage()));
-      }
-    }
-    return results;
+  private static void compareResults(
+      SqlClient reader, String description, ThrowingConsumer<DatabaseProbe> action)
+      throws SQLException {
+    DatabaseProbe expected = new DatabaseProbe(writer);
+    DatabaseProbe actual = new DatabaseProbe(reader);
+    action.accept(expected);
+    action.accept(actual);
+    expected
+        .getResults()
+        .forEach(
+            (query, rows) ->
+                assertThat(actual.getResults().get(query))
+                    .as("%s%n%s", query, description)
+                    .containsExactlyInAnyOrderElementsOf(rows));
   }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.client;
 
-import static dev.convoy.server.system.SchemaFormatter.qualifyName;
 import static dev.convoy.server.system.SchemaFormatter.quoteLiteral;
 import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
@@ -14,8 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Fills a cluster with random tables, rows, indexes, views, roles and settings. Each table and view
- * has the unique column {@code id}. A statement that the cluster refuses is skipped.
+ * Fills a cluster with random tables, rows, indexes, views, roles and settings, and with the {@link
+ * RandomObjects}. Each table and view has the unique column {@code id}. A statement that the
+ * cluster refuses is skipped.
  */
 final class RandomDatabase {
   static final List<String> SETTINGS =
@@ -94,7 +94,8 @@ final class RandomDatabase {
           "'today'",
           "now()");
 
-  private record ValueType(String name, List<String> values) {}
+  /** Without {@code values}, the type takes random text. */
+  record ValueType(String name, List<String> values) {}
 
   private static final List<ValueType> TYPES =
       List.of(
@@ -124,11 +125,28 @@ final class RandomDatabase {
                   "'2562047788:00:54.775807'",
                   "interval '-2147483647 days' - interval '1 day'",
                   "interval '-2562047788:00:54.775807' - interval '1 microsecond'")),
+          new ValueType("time", List.of("'24:00'", "'00:00:00.000001'")),
+          new ValueType("bytea", List.of("''", "'\\x00ff5c0a'", "'\\x20'")),
+          new ValueType(
+              "json", List.of("' {\"a\": 1.0, \"a\":\n\"\\u0000\"} '", "'null'", "'\"\\\\\"'")),
+          new ValueType(
+              "jsonb",
+              List.of("'{\"\": [1.10, 1e30, {}], \"\\t\": \"\\\\N\"}'", "'null'", "'\"\"'")),
+          new ValueType("text COLLATE \"C.utf8\"", List.of()),
+          new ValueType("name", List.of()),
+          new ValueType("\"char\"", List.of("'a'", "''", "'\\303'", "' '")),
+          new ValueType("oid", List.of("0", "4294967295")),
+          new ValueType("regclass", List.of("'pg_catalog.pg_class'", "'public.anchor'", "'-'")),
+          new ValueType("regtype", List.of("'integer[]'", "'character varying'")),
+          new ValueType("regnamespace", List.of("'pg_catalog'", "'public'")),
+          new ValueType("regrole", List.of("'convoy'")),
+          new ValueType("regproc", List.of("'now'")),
+          new ValueType("regprocedure", List.of("'upper(text)'")),
           new ValueType("uuid", List.of("'ffffffff-ffff-ffff-ffff-ffffffffffff'")));
 
   private record Column(String name, ValueType elementType, boolean isArray) {
     String getType() {
-      return elementType.name() + (isArray ? "[]" : "");
+      return elementType.name().replaceFirst("( COLLATE .*)?$", isArray ? "[]$1" : "$1");
     }
   }
 
@@ -136,24 +154,29 @@ final class RandomDatabase {
   private final SqlClient client;
   private final List<String> relations = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
+  private final List<ValueType> userTypes = new ArrayList<>();
+  private final RandomObjects objects;
   private int refusedCount;
 
   RandomDatabase(Random random, SqlClient client) {
     this.random = random;
     this.client = client;
+    objects = new RandomObjects(this, random);
   }
 
   /** Returns the statements that were accepted. */
   List<String> createObjects() throws SQLException {
     client.execute(
         "SET TimeZone = " + chooseElement(List.of("'UTC'", "'Europe/Amsterdam'", "'-11'")));
+    client.execute("CREATE SEQUENCE public.anchor");
+    userTypes.addAll(objects.createIndependentObjects());
     for (int count = 0; count < 3; count++) {
       createTable();
     }
     for (int count = 0; count < 3 && !relations.isEmpty(); count++) {
       createView();
     }
-    createRoles();
+    objects.alterObjects(createRoles(), relations);
     if (refusedCount > log.size()) {
       throw new AssertionError("most statements were refused; the others are " + log);
     }
@@ -161,10 +184,14 @@ final class RandomDatabase {
   }
 
   private void createTable() throws SQLException {
-    String table = qualifyName("public", createName());
+    String table = objects.createQualifiedName();
     List<Column> columns = new ArrayList<>();
     for (int count = 2 + random.nextInt(5); columns.size() < count; ) {
-      columns.add(new Column(createName(), chooseElement(TYPES), random.nextInt(4) == 0));
+      columns.add(
+          new Column(
+              createName(),
+              chooseElement(userTypes.isEmpty() || random.nextInt(4) > 0 ? TYPES : userTypes),
+              random.nextInt(4) == 0));
     }
     List<String> elements = new ArrayList<>();
     columns.forEach(column -> elements.add(quoteName(column.name()) + " " + column.getType()));
@@ -213,29 +240,40 @@ final class RandomDatabase {
             default -> alter + "ALTER " + name + " SET DEFAULT " + createValue(column);
           });
     }
-    String newName = qualifyName("public", createName());
+    objects.extendTable(table);
+    String newName = quoteName(createName());
     boolean isRenamed =
-        random.nextInt(4) == 0
-            && tryStatement(
-                "ALTER TABLE " + table + " RENAME TO " + newName.substring("public.".length()));
-    relations.add(isRenamed ? newName : table);
+        random.nextInt(4) == 0 && tryStatement("ALTER TABLE " + table + " RENAME TO " + newName);
+    relations.add(
+        isRenamed
+            ? table.replaceFirst("(?s)^((?:\"[^\"]*\")+|public)\\..*", "$1.") + newName
+            : table);
   }
 
   private void createView() throws SQLException {
-    String view = qualifyName("public", createName());
+    String view = objects.createQualifiedName();
     String query =
-        "SELECT *, %s AS %s, timestamptz '2026-07-01 10:00' AS %s /* ; */ FROM %s WHERE id <> 3 -- ;"
+        "SELECT *, %s AS %s, %s AS %s, timestamptz '2026-07-01 10:00' AS %s /* ; */ FROM %s WHERE id <> 3 -- ;"
             .formatted(
+                objects.createExpression("id"),
+                quoteName(createName()),
                 quoteLiteral(createText()),
                 quoteName(createName()),
                 quoteName(createName()),
                 chooseElement(relations));
-    if (tryStatement("CREATE VIEW " + view + " AS " + query)) {
+    String form =
+        chooseElement(
+            List.of(
+                "VIEW %s AS %s",
+                "VIEW %s WITH (security_barrier) AS %s",
+                "MATERIALIZED VIEW %s AS %s",
+                "MATERIALIZED VIEW %s AS %s\nWITH NO DATA"));
+    if (tryStatement("CREATE " + form.formatted(view, query))) {
       relations.add(view);
     }
   }
 
-  private void createRoles() throws SQLException {
+  private List<String> createRoles() throws SQLException {
     List<String> roles = new ArrayList<>(List.of("convoy"));
     for (int count = 0; count < 4; count++) {
       String role = quoteName(createName());
@@ -277,6 +315,7 @@ final class RandomDatabase {
                 "GRANT %s ON %s TO %s".formatted(privileges, chooseElement(relations), grantee);
           });
     }
+    return roles;
   }
 
   private String createValue(Column column) {
@@ -296,30 +335,30 @@ final class RandomDatabase {
     return type.values().isEmpty() ? quoteLiteral(createText()) : chooseElement(type.values());
   }
 
-  private String createName() {
+  String createName() {
     return random.nextInt(5) == 0
         ? chooseElement(SPECIAL_NAMES)
         : createText() + chooseElement(TEXT_PIECES);
   }
 
-  private String createText() {
+  String createText() {
     List<String> pieces = new ArrayList<>(TEXT_PIECES);
     Collections.shuffle(pieces, random);
     return String.join("", pieces.subList(0, random.nextInt(4)));
   }
 
-  private <T> T chooseElement(List<T> elements) {
+  <T> T chooseElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  private boolean tryStatement(String sql) throws SQLException {
+  boolean tryStatement(String sql) throws SQLException {
     try {
       client.execute(sql);
       log.add(sql);
       return true;
     } catch (SQLException failure) {
       // Only invalid input may be refused, not by an internal error or a lost connection.
-      if (!String.valueOf(failure.getSQLState()).matches("(0A|0L|22|23|2B|42|54)...")) {
+      if (!String.valueOf(failure.getSQLState()).matches("(0A|0L|22|23|2B|42|54|55)...")) {
         throw new SQLException(sql, failure);
       }
       refusedCount++;

@@ -408,6 +408,36 @@ final class RestorableBackupTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void restoresAKeyWhoseNameAndDefaultNameAreInUse(String kind) throws SQLException {
+    takeBackup(
+        kind,
+        """
+        CREATE TABLE lanes (id integer CONSTRAINT depots PRIMARY KEY);
+        CREATE TABLE stops (id integer CONSTRAINT lanes_pkey PRIMARY KEY); CREATE TABLE depots (id integer)""");
+    CommandResult result = restoreBackup(kind);
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(result.output()).contains("the name of the primary key of stops");
+    restored.execute("INSERT INTO stops VALUES (1)");
+    restored.assertFails("23505", "INSERT INTO stops VALUES (1)");
+  }
+
+  @Test
+  void restoresARowThatFailsAnUnvalidatedCheckOfASharedDomain() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE DOMAIN weight AS integer; CREATE DOMAIN net AS weight;
+        CREATE TABLE crates (gross weight, parts net[]); INSERT INTO crates VALUES (-1, '{-2}');
+        ALTER DOMAIN weight ADD CHECK (VALUE > 0) NOT VALID""");
+    original.execute("DROP TABLE crates");
+    runCommand(source, "restore", LOGICAL, backup, "--table=crates").getCheckedOutput();
+    assertThat(original.queryRows("TABLE crates")).containsExactly("-1|{-2}");
+    original.execute("SET convoy.restore_mode = on");
+    original.assertFails("23514", "INSERT INTO crates VALUES (-1)");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "(phase E'open')::text",

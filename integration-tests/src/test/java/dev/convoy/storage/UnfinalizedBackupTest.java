@@ -7,11 +7,13 @@ import dev.convoy.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The backups of a cluster that still has the cluster version of release 0.3.0. */
 final class UnfinalizedBackupTest {
@@ -51,5 +53,16 @@ final class UnfinalizedBackupTest {
       reader.execute("BEGIN; CREATE TABLE bills (id serial)");
       assertThat(reader.queryValue(query)).endsWith(", 1, false)");
     }
+  }
+
+  @Test
+  void translatesTheOidsInARepository(@TempDir Path directory) throws SQLException {
+    client.execute(
+        "CREATE TABLE lanes (id integer); CREATE TABLE events (relation regclass); INSERT INTO events VALUES ('lanes')");
+    Format4Fixture.runCommand(cluster, "backup", "--repository=" + directory);
+    client.execute("DROP TABLE lanes, events");
+    Format4Fixture.runCommand(
+        cluster, "restore", "--repository=" + directory, "--table=lanes", "--table=events");
+    assertThat(client.queryRows("TABLE events")).containsExactly("lanes");
   }
 }

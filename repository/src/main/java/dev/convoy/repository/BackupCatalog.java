@@ -6,6 +6,7 @@ import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +14,62 @@ import org.jspecify.annotations.Nullable;
  * The statements that create all objects of a backup, in order, and the layout of its stored rows.
  *
  * @param objectDirectories the encoded names of the OIDs, by the name of each OID alias that a
- *     column has. Null if there is none, and below cluster version 5.
+ *     column has. Null if there is none, and below cluster version 5, where they are definitions.
  */
 @Tag("BackupCatalog")
 public record BackupCatalog(
     List<Definition> definitions,
     List<Table> tables,
     @Appended @Nullable Map<String, String> objectDirectories) {
+  /**
+   * A definition of this kind has the encoded names of the OIDs of one OID alias. It is a query of
+   * one literal, which the restore of release 0.3.0 runs without effect.
+   */
+  private static final String DIRECTORY_KIND = "object names";
+
+  private static final String DIRECTORY_PREFIX = "SELECT '";
+
   public BackupCatalog(List<Definition> definitions, List<Table> tables) {
     this(definitions, tables, null);
+  }
+
+  /** Returns a catalog that release 0.3.0 can read. */
+  public BackupCatalog withDirectoryDefinitions(Map<String, String> directories) {
+    return new BackupCatalog(
+        Stream.concat(
+                definitions.stream(),
+                directories.entrySet().stream()
+                    .map(
+                        entry ->
+                            new Definition(
+                                DIRECTORY_KIND,
+                                null,
+                                entry.getKey(),
+                                DIRECTORY_PREFIX + entry.getValue().replace("'", "''") + "'")))
+            .toList(),
+        tables);
+  }
+
+  public Map<String, String> getObjectDirectories() {
+    return objectDirectories != null
+        ? objectDirectories
+        : definitions.stream()
+            .filter(definition -> definition.kind().equals(DIRECTORY_KIND))
+            .collect(
+                Collectors.toMap(
+                    Definition::name,
+                    definition ->
+                        definition
+                            .sql()
+                            .substring(DIRECTORY_PREFIX.length(), definition.sql().length() - 1)
+                            .replace("''", "'")));
+  }
+
+  /** Returns the definitions that a restore runs. */
+  public List<Definition> listStatements() {
+    return definitions.stream()
+        .filter(definition -> !definition.kind().equals(DIRECTORY_KIND))
+        .toList();
   }
 
   /** A row of {@code convoy.definitions}. */

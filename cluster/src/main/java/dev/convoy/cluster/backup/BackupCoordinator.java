@@ -152,11 +152,8 @@ record BackupCoordinator(
     Map<String, String> directories =
         OidTranslation.encodeDirectories(
             sources, kind -> catalogReader.get().getDirectory(snapshot, kind));
-    return new BackupCatalog(
-        definitions,
-        sources,
-        directories.isEmpty() || !snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)
-            ? null
-            : directories);
+    return directories.isEmpty() || !snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)
+        ? new BackupCatalog(definitions, sources).withDirectoryDefinitions(directories)
+        : new BackupCatalog(definitions, sources, directories);
   }
 }

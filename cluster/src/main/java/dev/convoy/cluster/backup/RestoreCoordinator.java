@@ -75,9 +75,9 @@ record RestoreCoordinator(
   /** Returns null, and reports the columns that need one, if the names are unknown. */
   private @Nullable OidTranslation createTranslation(
       BackupCatalog catalog, List<BackupCatalog.Table> sources, Set<String> omissions) {
-    try (Snapshot snapshot = gateway.acquireSnapshot()) {
-      Map<String, String> storedDirectories = catalog.objectDirectories();
-      if (storedDirectories != null && snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+    Map<String, String> storedDirectories = catalog.getObjectDirectories();
+    if (!storedDirectories.isEmpty()) {
+      try (Snapshot snapshot = gateway.acquireSnapshot()) {
         return new OidTranslation(
             storedDirectories,
             OidTranslation.encodeDirectories(
@@ -89,7 +89,7 @@ record RestoreCoordinator(
           .forEach(
               column ->
                   omissions.add(
-                      "the names in the column %s.%s.%s, which has the OIDs of the backed-up cluster (both clusters need version 5)"
+                      "the names in the column %s.%s.%s, which has the OIDs of the backed-up cluster (release 0.3.0 has written the backup)"
                           .formatted(
                               source.descriptor().schema(),
                               source.descriptor().name(),
@@ -147,6 +147,9 @@ record RestoreCoordinator(
       @Nullable OidTranslation translation) {
     int storedCount = backup.shards().size();
     try (Snapshot snapshot = gateway.acquireSnapshot()) {
+      // A node of release 0.3.0 cannot decode a translation.
+      boolean isLocal =
+          translation != null && !snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5);
       return IntStream.range(0, storedCount)
           .mapToObj(
               shardIndex ->
@@ -158,8 +161,10 @@ record RestoreCoordinator(
                           backup.shards().get(shardIndex).manifest(),
                           tables.sources(),
                           translation),
-                      snapshot.getReplicaNodeIds(
-                          shardIndex * snapshot.getShardMap().shardCount() / storedCount)))
+                      isLocal
+                          ? List.of(tasks.getLocalNodeId())
+                          : snapshot.getReplicaNodeIds(
+                              shardIndex * snapshot.getShardMap().shardCount() / storedCount)))
           .toList();
     }
   }

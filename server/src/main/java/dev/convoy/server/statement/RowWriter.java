@@ -151,7 +151,8 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
     new SchemaWriter(context).prepareCopy(copy.table());
     WriteTarget target = WriteTarget.open(context, copy.table());
-    target.setChecks(listChecks(copy.table()));
+    target.setChecks(
+        listChecks(copy.table()), new RestoredDomains(context, copy.table())::isChecked);
     CopyLoader loader =
         new CopyLoader(
             copy,

@@ -18,6 +18,7 @@ import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -44,6 +45,9 @@ final class DefinitionRestorer {
   private static final Pattern PRIMARY_KEY =
       Pattern.compile(
           ", (?:CONSTRAINT %1$s )?PRIMARY KEY \\((?:%1$s|, )++\\)".formatted(SqlText.QUOTED_NAME));
+
+  private static final Pattern KEY_NAME =
+      Pattern.compile(", CONSTRAINT (%s) (?=PRIMARY KEY \\()".formatted(SqlText.QUOTED_NAME));
 
   /** The errors for a missing relation, function or type. */
   private static final Pattern OMITTED_OBJECT = Pattern.compile("42P01|42883|42704");
@@ -315,7 +319,8 @@ final class DefinitionRestorer {
   }
 
   /** Separates the defaults if one is invalid, and leaves out an invalid primary key. */
-  private void createTable(Client client, Definition table) throws SQLException {
+  private void createTable(Client client, Definition stored) throws SQLException {
+    Definition table = removeUsedKeyName(client, stored);
     if (findStepFailure(client, table).isPresent()) {
       List<String> statements = BackupMigration.separateDefaults(table.sql(), table.table());
       String creation = statements.getFirst();
@@ -329,6 +334,28 @@ final class DefinitionRestorer {
         var _ = tryStep(client, new Definition(DEFAULT_KIND, table.table(), alteration));
       }
     }
+  }
+
+  /** A table may take the name of a key, but no new key may take a name that is in use. */
+  private Definition removeUsedKeyName(Client client, Definition table) throws SQLException {
+    Matcher key = KEY_NAME.matcher(table.sql());
+    if (!key.find()) {
+      return table;
+    }
+    String name =
+        TableLabel.qualifyName(
+            new TableLabel(
+                    TableLabel.parse(table.table()).schema(), SqlText.unquoteName(key.group(1)))
+                .toString());
+    if (client
+        .queryRows(
+            "SELECT 1 WHERE pg_catalog.to_regclass(%s) IS NOT NULL"
+                .formatted(SchemaFormatter.quoteLiteral(name)))
+        .isEmpty()) {
+      return table;
+    }
+    addOmission("the name of the primary key of " + table.table(), name + " is in use");
+    return table.withSql(key.replaceFirst(", "));
   }
 
   private boolean tryStep(Client client, Definition step) throws SQLException {

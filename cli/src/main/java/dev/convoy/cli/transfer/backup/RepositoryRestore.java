@@ -78,7 +78,7 @@ final class RepositoryRestore {
           resumedNumber.map(repository::readBackup).orElseGet(() -> repository.findBackup(maxTime));
       BackupCatalog catalog = repository.readCatalog(backup);
       List<BackupManifest.Definition> definitions = new ArrayList<>();
-      for (BackupCatalog.Definition row : catalog.definitions()) {
+      for (BackupCatalog.Definition row : catalog.listStatements()) {
         definitions.add(
             new BackupManifest.Definition(
                 row.kind(), DefinitionLabels.createLabel(row, definitions), row.sql()));
