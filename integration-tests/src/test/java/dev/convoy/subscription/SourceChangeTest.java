@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -43,6 +45,8 @@ class SourceChangeTest {
       """;
   private static final String ENUM_TABLE =
       "CREATE TYPE e AS ENUM ('a', 'b', 'c'); CREATE TABLE t AS SELECT 'b'::e AS v, '{c}'::e[] AS w;";
+  private static final String SWAP_DOMAINS =
+      "ALTER DOMAIN public.$name_a RENAME TO x; ALTER DOMAIN public.$name_b RENAME TO $name_a; ALTER DOMAIN public.x RENAME TO $name_b;";
   private static final AtomicInteger SCHEMA_COUNT = new AtomicInteger();
   private static TestCluster cluster;
   private static ReferenceServer server;
@@ -174,6 +178,21 @@ class SourceChangeTest {
             "ALTER TABLE t ADD v box DEFAULT '(1,1),(0,0)', ADD w text[] DEFAULT '{\"a,b\",NULL}', ADD x text DEFAULT ''",
             "TABLE t"),
         new Change(
+            "a referenced table is created and dropped",
+            "CREATE TABLE t (v regclass)",
+            "CREATE TABLE public.$name (id int); INSERT INTO t VALUES ('public.$name'); DROP TABLE public.$name",
+            "TABLE t"),
+        new Change(
+            "referenced types exchange their names twice",
+            "CREATE TABLE t (v regtype[]); CREATE DOMAIN public.$name_a int; CREATE DOMAIN public.$name_b int",
+            SWAP_DOMAINS + "INSERT INTO t VALUES ('{int, public.$name_a}');" + SWAP_DOMAINS,
+            "TABLE t"),
+        new Change(
+            "a referenced role is created and dropped",
+            "CREATE TYPE pair AS (x int, y regrole); CREATE TABLE t (v pair)",
+            "CREATE ROLE $name; INSERT INTO t VALUES ('(1,$name)'); DROP ROLE $name",
+            "TABLE t"),
+        new Change(
             "xml becomes text",
             "CREATE TABLE t AS SELECT '<?xml version=\"1.0\"?><a/>'::xml AS v",
             "ALTER TABLE t ALTER v TYPE text",
@@ -207,6 +226,125 @@ class SourceChangeTest {
     changeSource("UPDATE t SET n = 1");
     assertSameRows();
     assertThat(convoy.queryRows("TABLE t")).containsExactly("4|1");
+  }
+
+  @Test
+  void keepsColumnListBesideEmptyPartitionedTable() throws SQLException {
+    changeSource(
+        ONE_PARTITION
+            + "CREATE TABLE high PARTITION OF t DEFAULT PARTITION BY LIST (id); ALTER PUBLICATION $name SET TABLE t, low (id)");
+    createSubscription("");
+    changeSource("INSERT INTO t VALUES (5, 5)");
+    assertSameRows();
+    assertThat(convoy.queryRows("TABLE t ORDER BY id")).containsExactly("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void refusesPartitionsWithDifferentColumnLists() throws Exception {
+    changeSource(
+        ONE_PARTITION
+            + "CREATE TABLE high PARTITION OF t DEFAULT; ALTER PUBLICATION $name SET TABLE t, low (id)");
+    assertThat(convoy.assertFails("0A000", SourceServer.formatCreate(name, server)))
+        .contains("column list");
+    changeSource("DROP TABLE high");
+    createSubscription("");
+    changeSource("CREATE TABLE high PARTITION OF t DEFAULT");
+    SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%column list%'");
+    changeSource("ALTER PUBLICATION $name ADD TABLE high (id); INSERT INTO t VALUES (11, 5)");
+    convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+    assertSameRows();
+    assertThat(convoy.queryRows("TABLE t ORDER BY id")).containsExactly("1", "2", "3", "4", "11");
+  }
+
+  @Test
+  void ignoresTablesWithoutPartitionsThatItCannotStore() throws SQLException {
+    changeSource(
+        """
+        CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE own (id int) PARTITION BY LIST (id);
+        CREATE TYPE e AS ENUM ('a'); CREATE TABLE shapes (v e, area box) PARTITION BY LIST (v)
+        """);
+    convoy.execute("CREATE SCHEMA " + name + "; CREATE TABLE own AS SELECT 7 AS id");
+    createSubscription("");
+    convoy.execute("ALTER SUBSCRIPTION " + name + " REFRESH PUBLICATION");
+    changeSource("CREATE TABLE low PARTITION OF t DEFAULT; INSERT INTO t VALUES (1)");
+    assertSameRows("TABLE t");
+    assertThat(convoy.queryRows("SELECT unnest(ignored_tables) FROM convoy.subscriptions"))
+        .containsExactlyInAnyOrder(name + ".own", name + ".shapes");
+    assertThat(convoy.queryRows("TABLE own")).containsExactly("7");
+    convoy.assertFails("42704", "SELECT NULL::e");
+  }
+
+  /** Local locks stop the subscriber in the first transaction, and then in the second. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesChildThatWasAttachedAndDropped(boolean isPartition) throws Exception {
+    // Otherwise the statistics would reveal the drop some seconds later.
+    changeSource("SET track_counts = off");
+    changeSource(
+        (isPartition
+                ? "CREATE TABLE t (id int) PARTITION BY LIST (id);"
+                : "CREATE TABLE t (id int);")
+            + "CREATE TABLE spare AS SELECT 2 AS id; CREATE TABLE total AS SELECT 0 AS n; CREATE TABLE barrier (id int);"
+            + "ALTER PUBLICATION $name SET TABLE t, total, barrier");
+    createSubscription("");
+    changeSource("INSERT INTO barrier VALUES (1)");
+    assertSameRows();
+    String slotSql = "SELECT 1 FROM pg_replication_slots WHERE slot_name = '" + name + "' AND ";
+    SourceServer.waitForRow(
+        source,
+        slotSql
+            + "confirmed_flush_lsn >= '"
+            + source.queryValue("SELECT pg_current_wal_lsn()")
+            + "'");
+    convoy.execute("ALTER SUBSCRIPTION " + name + " DISABLE");
+    SourceServer.waitForRow(source, slotSql + "NOT active");
+    changeSource(
+        (isPartition
+                ? "ALTER TABLE t ATTACH PARTITION spare FOR VALUES IN (2);"
+                : "ALTER TABLE spare INHERIT t;")
+            + "TRUNCATE total; INSERT INTO total VALUES (1)");
+    changeSource(
+        "DROP TABLE spare; TRUNCATE total; INSERT INTO total VALUES (0); INSERT INTO barrier VALUES (2)");
+    try (SqlClient first = openConvoy();
+        SqlClient second = openConvoy()) {
+      first.execute("BEGIN; LOCK TABLE total");
+      second.execute("BEGIN; LOCK TABLE barrier");
+      convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+      SourceServer.waitForLockRequest(convoy);
+      // Exceeds the duration after which the subscriber commits.
+      Thread.sleep(Duration.ofSeconds(1));
+      first.execute("COMMIT");
+      SourceServer.waitForRow(
+          convoy, "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'barrier'::regclass");
+      assertThat(convoy.queryRows("SELECT n, (SELECT count(*) FROM t) FROM total"))
+          .containsExactly("0|0");
+    }
+    assertSameRows("TABLE t", "TABLE total", "TABLE barrier");
+  }
+
+  @Test
+  void followsDropOfReferencedTemporaryTable() throws Exception {
+    changeSource("CREATE TABLE t (v regclass)");
+    createSubscription(" WITH (text_columns = 'v')");
+    changeSource("CREATE TEMPORARY TABLE scratch (id int); INSERT INTO t VALUES ('scratch')");
+    SourceServer.waitForRow(convoy, "SELECT 1 FROM t WHERE v LIKE 'pg_temp%.scratch'");
+    changeSource("DROP TABLE scratch");
+    assertSameRows();
+    List<String> expected = source.queryRows("TABLE t");
+    List<String> actual = convoy.queryRows("TABLE t");
+    KnownIssues.expectFailure("wire-13", () -> assertThat(actual).isEqualTo(expected));
+  }
+
+  @Test
+  void streamsNamesOfOlderObjects() throws SQLException {
+    changeSource("CREATE TABLE t (v regconfig, w regtype[], x regrole)");
+    createSubscription(" WITH (text_columns = '*')");
+    try (SqlClient writer = openSource()) {
+      // A copy would wait for this transaction.
+      writer.execute("BEGIN; SELECT pg_current_xact_id()");
+      changeSource("INSERT INTO t VALUES ('english', '{int[], NULL, 0, 99999999}', NULL)");
+      assertSameRows("TABLE t");
+    }
   }
 
   @Test
@@ -414,6 +552,9 @@ class SourceChangeTest {
         .contains("INHERITS");
     changeSource("ALTER TABLE child NO INHERIT t");
     createSubscription("");
+    // Other sessions do not see the rows of a temporary child.
+    changeSource("CREATE TEMPORARY TABLE scratch () INHERITS (t)");
+    assertSameRows("TABLE t");
     changeSource("ALTER TABLE child INHERIT t");
     SourceServer.waitForState(convoy, name, "state = 'failed' AND last_error LIKE '%INHERITS%'");
   }

@@ -55,7 +55,7 @@ public final class SourceServer {
   }
 
   /** Runs {@code script} on the data directory and {@code directory} while the server is down. */
-  static void restartAfterScript(ReferenceServer server, String script, Path directory) {
+  public static void restartAfterScript(ReferenceServer server, String script, Path directory) {
     server.kill();
     CommandResult.run(
             Map.of(),

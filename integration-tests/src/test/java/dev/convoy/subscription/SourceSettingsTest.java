@@ -176,6 +176,40 @@ class SourceSettingsTest {
     assertSameRows("TABLE t");
   }
 
+  /** The restored source writes LSNs below the applied one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForCommitOfRestoredSource(boolean isEnabled, @TempDir Path directory) throws Exception {
+    saveImage(directory);
+    source.execute("CREATE TABLE padding AS SELECT generate_series(1, 100000)");
+    assertSameRows("TABLE t");
+    String appliedLsn = convoy.queryValue("SELECT applied_lsn FROM convoy.subscriptions");
+    try (SqlClient lockHolder = new SqlClient(cluster.connect(1))) {
+      if (isEnabled) {
+        // The subscriber cannot notice the restore while it waits for this lock.
+        lockHolder.execute("BEGIN; LOCK TABLE t");
+        source.execute("INSERT INTO t VALUES (1)");
+        SourceServer.waitForLockRequest(convoy);
+      } else {
+        convoy.execute("ALTER SUBSCRIPTION feed DISABLE");
+      }
+      convoy.execute("WAIT FOR SUBSCRIPTION feed LSN '" + appliedLsn + "'");
+      source.close();
+      SourceServer.restartAfterScript(server, RESTORE_IMAGE, directory);
+      source = new SqlClient(server.connect());
+      source.execute("INSERT INTO t VALUES (2)");
+      String waitSql =
+          "WAIT FOR SUBSCRIPTION feed LSN '%s'"
+              .formatted(source.queryValue("SELECT pg_logical_emit_message(true, 'convoy', '')"));
+      if (isEnabled) {
+        lockHolder.execute("SET statement_timeout = '1s'");
+        lockHolder.assertFails("57014", waitSql);
+        lockHolder.execute("ROLLBACK");
+      }
+      convoy.assertFails("55000", waitSql);
+    }
+  }
+
   private void saveImage(Path directory) throws Exception {
     createSubscription();
     source.execute("INSERT INTO t VALUES (-1)");

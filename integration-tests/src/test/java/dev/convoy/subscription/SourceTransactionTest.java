@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open transactions on a source of version 18, whose pg_publication_tables locks each table. */
 class SourceTransactionTest {
@@ -45,6 +47,7 @@ class SourceTransactionTest {
   void stopSource() throws SQLException {
     if (server != null) {
       convoy.execute("DROP SUBSCRIPTION IF EXISTS feed");
+      convoy.execute("DROP TABLE IF EXISTS notes");
       convoy.close();
       source.close();
       server.close();
@@ -109,10 +112,11 @@ class SourceTransactionTest {
     }
   }
 
-  @Test
-  void continuesCopyAfterChangedDefault() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", " WHERE (id > 0)"})
+  void continuesCopyAfterChangedDefault(String rowFilter) throws Exception {
     source.execute("CREATE TABLE notes AS SELECT 1 AS id");
-    createSubscription("TABLE notes");
+    createSubscription("TABLE notes" + rowFilter);
     try (SqlClient local = new SqlClient(cluster.connect(1))) {
       pauseCopy(local, "notes");
       source.execute("ALTER TABLE notes ALTER id SET DEFAULT 2");
@@ -139,6 +143,33 @@ class SourceTransactionTest {
       }
     }
     SourceServer.assertSameRows(source, convoy, "feed", "SELECT a, b FROM pairs");
+  }
+
+  /** The copy reads the table while the names are exchanged, and ends after they have returned. */
+  @Test
+  void repeatsCopyIfUnpublishedColumnsOfRowFilterExchangeNames() throws Exception {
+    String swapSql =
+        "ALTER TABLE flags RENAME a TO c; ALTER TABLE flags RENAME b TO a; ALTER TABLE flags RENAME c TO b";
+    source.execute(
+        """
+        CREATE TABLE flags (id int, a bool, b bool); INSERT INTO flags VALUES (1, true, false), (2, false, true);
+        CREATE TABLE barrier (id int PRIMARY KEY)
+        """);
+    createSubscription("TABLE flags (id) WHERE (a), barrier");
+    try (SqlClient local = new SqlClient(cluster.connect(1));
+        SqlClient barrier = new SqlClient(server.connect())) {
+      pauseCopy(local, "flags");
+      source.execute(swapSql);
+      barrier.execute("BEGIN; REINDEX INDEX barrier_pkey");
+      local.execute("COMMIT");
+      SourceServer.waitForState(
+          convoy,
+          "feed",
+          "(copied_row_count = 1 AND copied_percent = 50 OR last_error IS NOT NULL)");
+      source.execute(swapSql);
+    }
+    SourceServer.assertSameRows(source, convoy, "feed");
+    assertThat(convoy.queryRows("TABLE flags")).containsExactly("1");
   }
 
   @Test

@@ -42,12 +42,17 @@ public record PublishedTable(
    * @param contentVersion changes if the key is created again, or another row filter was in effect
    * @param nameVersion changes if the table or its schema is renamed
    * @param detachVersion changes if any table may have ceased to be a partition; empty unless this
-   *     table is partitioned
+   *     table is partitioned, or has had a child
    * @param hasChildren whether a table INHERITS from it
+   * @param hasConflictingColumnLists whether its partitions or publications have different columns
    */
   @Tag("PublishedVersions")
   public record Versions(
-      String contentVersion, String nameVersion, String detachVersion, boolean hasChildren) {}
+      String contentVersion,
+      String nameVersion,
+      String detachVersion,
+      boolean hasChildren,
+      boolean hasConflictingColumnLists) {}
 
   /**
    * A column.

@@ -23,7 +23,19 @@ public record SubscriptionMonitor(Transport transport) {
       new Endpoint<>(
           "subscription.progress", TrafficClass.INTERACTIVE, ProgressRequest.class, Progress.class);
 
+  /**
+   * Returns whether the source answers on a connection over which the subscriber has checked its
+   * history.
+   */
+  public static final Endpoint<ProgressRequest, Boolean> SOURCE_CHECK =
+      new Endpoint<>(
+          "subscription.source_check",
+          TrafficClass.INTERACTIVE,
+          ProgressRequest.class,
+          Boolean.class);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SOURCE_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
   /** With {@code startsSubscriber}, the receiver runs the subscription unless it already does. */
   @Tag("SubscriptionProgressRequest")
@@ -85,6 +97,18 @@ public record SubscriptionMonitor(Transport transport) {
                   new Status(subscription, getState(subscription, contents), position, reply)));
     }
     return statuses.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** See {@link #SOURCE_CHECK}. Returns false after any failure. */
+  public CompletableFuture<Boolean> requestSourceCheck(
+      Subscription subscription, SubscriptionPosition position) {
+    return transport
+        .call(
+            position.nodeId(),
+            SOURCE_CHECK,
+            new ProgressRequest(subscription.name(), subscription.revision(), position, false),
+            SOURCE_CHECK_TIMEOUT)
+        .exceptionally(_ -> false);
   }
 
   /** The result does not fail. */

@@ -88,7 +88,8 @@ public final class InternalSession implements SubscriberSession, ClientChannel {
     internal.runCancellably(
         caller.activity().getCanceller(),
         () ->
-            new SubscriptionStatements(caller.node().cluster(), internal, notices::add)
+            new SubscriptionStatements(
+                    caller.node().cluster(), caller.node().subscriptions(), internal, notices::add)
                 .runStatement(statement));
     notices.forEach(notice -> caller.client().sendNotice(SqlState.SUCCESSFUL_COMPLETION, notice));
     return new StatementResult.Command(statement.getCommandTag());

@@ -6,6 +6,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class ChangeApplier {
   private final SubscriberSession session;
   private final TableDefinitions definitions;
   private final SchemaTracker schema;
+  private final StreamedNames names;
   private final Map<Long, SourceMessage.Relation> relationsByOid = new HashMap<>();
   private final Map<Long, Optional<Layout>> layoutsByOid = new HashMap<>();
   private final Map<Long, PendingChanges> changesByRelationId = new TreeMap<>();
@@ -49,14 +52,18 @@ final class ChangeApplier {
   /** The OID of the last Relation message if no change has followed it, or 0. */
   private long describedOid;
 
-  /** {@code fieldIndexes} has the index in a source tuple of each local column, or -1. */
+  /**
+   * @param fieldIndexes the index in a source tuple of each local column, or -1
+   * @param nameTypesByField the types that print the names of objects, by index in a source tuple
+   */
   private record Layout(
       Long relationId,
       int[] fieldIndexes,
       List<Integer> keyOrdinals,
       boolean isKeyWholeRow,
       boolean hasIdentity,
-      BitSet notNullOrdinals) {}
+      BitSet notNullOrdinals,
+      Map<Integer, String> nameTypesByField) {}
 
   ChangeApplier(
       TableDefinitions definitions,
@@ -65,6 +72,7 @@ final class ChangeApplier {
       Map<Long, SubscribedTable> tables) {
     this.definitions = definitions;
     session = definitions.session();
+    names = new StreamedNames(catalog.connection(), definitions.subscription().source().slotName());
     schema =
         new SchemaTracker(
             definitions,
@@ -117,6 +125,8 @@ final class ChangeApplier {
     if (changes != null && !changes.getKeyOrdinals().equals(layout.keyOrdinals())) {
       writeChanges();
     }
+    addNames(layout, change.oldRow());
+    addNames(layout, change.newRow());
     Tuple newRow =
         change.newRow() == null ? null : change.newRow().selectValues(layout.fieldIndexes());
     if (newRow != null) {
@@ -141,6 +151,15 @@ final class ChangeApplier {
         byteCount + ROW_OVERHEAD_BYTES + (long) VALUE_OVERHEAD_BYTES * layout.fieldIndexes().length;
     if (bufferedBytes > MAX_BUFFERED_BYTES) {
       writeChanges();
+    }
+  }
+
+  private void addNames(Layout layout, @Nullable Tuple row) {
+    for (Map.Entry<Integer, String> field : layout.nameTypesByField().entrySet()) {
+      String value = row == null ? null : row.getText(field.getKey());
+      if (value != null) {
+        names.addValue(layout.relationId(), field.getValue(), value);
+      }
     }
   }
 
@@ -187,6 +206,11 @@ final class ChangeApplier {
   void writeChanges() {
     if (changesByRelationId.isEmpty()) {
       return;
+    }
+    Optional<Long> outdatedId = names.findOutdatedTable();
+    if (outdatedId.isPresent()) {
+      throw schema.requestCopy(
+          outdatedId.get(), "a value names an object that may have been renamed or dropped");
     }
     schema.addEnumLabels();
     StatementContext context = session.startWrite(changesByRelationId.keySet());
@@ -245,7 +269,13 @@ final class ChangeApplier {
             : List.copyOf(keyOrdinals),
         keyOrdinals.size() == fieldNames.size(),
         !identityNames.isEmpty(),
-        notNullOrdinals);
+        notNullOrdinals,
+        schema.getSource(relationId).attributes().stream()
+            .filter(StreamedNames::isPrintedBy)
+            .collect(
+                Collectors.toMap(
+                    attribute -> fieldNames.indexOf(attribute.name()),
+                    PublishedTable.Attribute::typeName)));
   }
 
   /**

@@ -16,6 +16,13 @@ final class CommitVisibility {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_TRANSACTION_COUNT = 100_000;
 
+  /** A condition on a row of pg_locks. */
+  static final String IS_DDL_LOCK =
+      """
+      locktype = 'object' OR locktype = 'relation' AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock')
+        AND (mode <> 'RowExclusiveLock' OR relation < 16384)
+      """;
+
   private final SourceConnection connection;
   private final List<Long> transactionIds = new ArrayList<>();
 
@@ -58,10 +65,9 @@ final class CommitVisibility {
               """
               WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
               SELECT transactionid::text FROM held WHERE locktype = 'transactionid' AND virtualtransaction IN (
-                SELECT virtualtransaction FROM held WHERE locktype = 'object' OR locktype = 'relation'
-                  AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock')
-                  AND (mode <> 'RowExclusiveLock' OR relation < 16384))
-              """,
+                SELECT virtualtransaction FROM held WHERE %s)
+              """
+                  .formatted(IS_DDL_LOCK),
               row -> row.getLong(1)));
     }
     return !transactionIds.isEmpty();

@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  * Follows the source's schema changes, which its stream omits. The catalog does not tell at which
  * LSN a change has committed. So once it differs, nothing commits until the stream has passed that
  * read, and the next read is the same. Any change whose effect on the rows is uncertain raises
- * {@link CopyRequiredException}.
+ * {@link CopyRequiredException}. If a reverted change may leave no difference, commits are also
+ * restricted to a {@link CommitPoint}.
  */
 final class SchemaTracker {
   /** How many reads of the catalog may differ from their predecessors between two commits. */
   private static final int MAX_CHANGE_COUNT = 20;
 
-  /** The source changes its definitions so often that only a snapshot gives them with an LSN. */
+  /** The source changes so often that only a snapshot gives its definitions with an LSN. */
   static final class SnapshotRequiredException extends RuntimeException {}
 
   private final SubscriberSession session;
@@ -52,6 +53,9 @@ final class SchemaTracker {
 
   /** {@link #observedTables} may have changes that committed at any LSN below this one. */
   private long minCommitLsn;
+
+  /** Where the next commit must be, if {@link #needsCommitPoint}. */
+  private @Nullable CommitPoint commitPoint;
 
   private int changeCount;
   private boolean hasAlteredTable;
@@ -96,6 +100,47 @@ final class SchemaTracker {
     if (visibility != null) {
       visibility.addTransaction(transaction.transactionId());
     }
+    if (commitPoint != null
+        && commitPoint.openDdlTransactionIds().contains(transaction.transactionId())) {
+      commitPoint = null;
+    }
+  }
+
+  /** Returns the LSN at which the caller must call {@link #checkDefinitions} at the latest. */
+  long getNextCheckLsn() {
+    return commitPoint == null ? Long.MAX_VALUE : commitPoint.lsn();
+  }
+
+  /** Returns whether a change can leave no trace in the catalog once it has been reverted. */
+  private boolean needsCommitPoint() {
+    return tables.keySet().stream()
+        .map(this::getObservedDefinition)
+        .anyMatch(
+            table ->
+                !requireNonNull(table.versions()).detachVersion().isEmpty()
+                    || table.attributes().stream().anyMatch(StreamedNames::isPrintedBy));
+  }
+
+  private boolean hasReachedCommitPoint(long lsn) {
+    if (visibility == null || !needsCommitPoint()) {
+      return true;
+    }
+    if (commitPoint == null) {
+      visibility.requireVisibleDefinitions();
+      CommitPoint point =
+          CommitPoint.tryBeginSnapshot(catalog.connection())
+              .orElseThrow(SnapshotRequiredException::new);
+      String newFingerprint = catalog.readFingerprint(listSources());
+      Map<Long, PublishedTable> newTables =
+          newFingerprint.equals(fingerprint) ? null : catalog.readTables();
+      point.endSnapshot(catalog.connection());
+      observedLsn = point.lsn();
+      commitPoint = point;
+      if (newTables != null) {
+        replaceObservation(newFingerprint, newTables);
+      }
+    }
+    return lsn >= getNextCheckLsn();
   }
 
   private void refreshObservation() {
@@ -105,12 +150,15 @@ final class SchemaTracker {
     visibility.requireVisibleDefinitions();
     observedLsn = catalog.connection().readFlushedLsn();
     String newFingerprint = catalog.readFingerprint(listSources());
-    if (newFingerprint.equals(fingerprint)) {
-      return;
+    if (!newFingerprint.equals(fingerprint)) {
+      replaceObservation(newFingerprint, catalog.readCurrentTables());
     }
+  }
+
+  private void replaceObservation(String newFingerprint, Map<Long, PublishedTable> newTables) {
     Map<Long, PublishedTable> previous = observedTables;
     fingerprint = newFingerprint;
-    observedTables = catalog.readCurrentTables();
+    observedTables = newTables;
     isObservationApplied = false;
     requireCompatibleDefinitions();
     if (!listSources().stream()
@@ -121,6 +169,7 @@ final class SchemaTracker {
         throw new SnapshotRequiredException();
       }
       minCommitLsn = catalog.connection().requestLogFlush();
+      commitPoint = null;
     }
   }
 
@@ -142,9 +191,11 @@ final class SchemaTracker {
    * if those are unknown. The caller then commits at that LSN, or reads more of the stream.
    */
   boolean checkDefinitions(long lsn) {
-    if (lsn >= minCommitLsn) {
-      refreshObservation();
+    if (lsn < minCommitLsn || !hasReachedCommitPoint(lsn)) {
+      return false;
     }
+    commitPoint = null;
+    refreshObservation();
     if (lsn < minCommitLsn) {
       return false;
     }
@@ -342,23 +393,34 @@ final class SchemaTracker {
               + " has an unlogged or foreign partition, whose changes are not published; detach it"
               + " or run ALTER TABLE ... SET LOGGED, and then ALTER SUBSCRIPTION ... ENABLE");
     }
-    // A parent that release 0.3.0 has accepted continues.
-    if (previous.versions() != null
-        && !previous.versions().hasChildren()
-        && requireNonNull(current.versions()).hasChildren()) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          describeInheritance(current)
-              + ", and then run ALTER SUBSCRIPTION ... REFRESH PUBLICATION");
-    }
+    findUnsupportedDefinition(current)
+        .ifPresent(
+            message -> {
+              throw new SqlException(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  message + ", and then run ALTER SUBSCRIPTION ... REFRESH PUBLICATION");
+            });
     return current;
   }
 
-  static String describeInheritance(PublishedTable parent) {
-    return "source table "
-        + parent.getLabel()
-        + " has children by INHERITS, whose rows its local table would lack; remove it from the"
-        + " publication, or detach them with ALTER TABLE ... NO INHERIT";
+  /** Returns why no local table can have the published rows of {@code table}, and the remedy. */
+  static Optional<String> findUnsupportedDefinition(PublishedTable table) {
+    PublishedTable.Versions versions = requireNonNull(table.versions());
+    if (versions.hasChildren()) {
+      return Optional.of(
+          "source table "
+              + table.getLabel()
+              + " has children by INHERITS, whose rows its local table would lack; remove it from the"
+              + " publication, or detach them with ALTER TABLE ... NO INHERIT");
+    }
+    if (versions.hasConflictingColumnLists()) {
+      return Optional.of(
+          "source table "
+              + table.getLabel()
+              + " has different columns in its partitions or publications; give them all the same"
+              + " column list, or publish it with publish_via_partition_root");
+    }
+    return Optional.empty();
   }
 
   CopyRequiredException requestCopy(long relationId, String reason) {

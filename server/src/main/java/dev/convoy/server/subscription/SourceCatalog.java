@@ -16,8 +16,10 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
   /**
    * Gives each published partition the topmost ancestor through which it is published. Like the
    * stream, effective omits a partition's publications if another sends its changes as an
-   * ancestor's. It avoids pg_publication_tables and pg_partition_ancestors, which read the latest
-   * catalog instead of the snapshot; on version 18, the former also locks each published table.
+   * ancestor's. A partitioned table without partitions has no column list, so it gives the columns
+   * only of a root without leaves. It avoids pg_publication_tables and pg_partition_ancestors,
+   * which read the latest catalog instead of the snapshot; on version 18, the former also locks
+   * each published table.
    */
   private static final String PUBLISHED =
       """
@@ -37,7 +39,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
           max(cardinality(path)) FILTER (WHERE is_root_logged) OVER (PARTITION BY pubid, relid) AS depth
         FROM covered ORDER BY pubid, relid, cardinality(path) DESC),
       member AS (
-        SELECT p.*, relid, path, path[1] AS root, relkind = 'p' AND pubviaroot AS is_via_root, (
+        SELECT p.*, relid, path, path[1] AS root, relkind = 'p' AND pubviaroot AS is_via_root,
+          relkind = 'p' AND NOT pubviaroot AS is_empty, (
           SELECT r.oid FROM pg_publication_rel r WHERE prpubid = pubid AND prrelid = relid AND NOT EXISTS (
             SELECT FROM pg_publication_namespace WHERE pnpubid = pubid AND pnnspid = relnamespace)) AS entry
         FROM topmost JOIN publication p USING (pubid) JOIN pg_class c ON c.oid = relid
@@ -46,9 +49,10 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
           AND NOT (puballtables AND (relpersistence <> 'p' OR pubviaroot AND relispartition
             OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = pubid AND prrelid = path[1])))),
       published AS (
-        SELECT relid, root, path, is_via_root,
+        SELECT relid, root, path, is_via_root, is_empty,
           ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped
-            AND coalesce(attnum = ANY (e.prattrs::int2[]), attgenerated = '' OR attgenerated = 's' AND gencols = 's')) AS attnames,
+            AND coalesce(attnum = ANY (e.prattrs::int2[]), attgenerated = '' OR attgenerated = 's' AND gencols = 's')
+            ORDER BY 1) AS attnames,
           pg_get_expr(e.prqual, relid) AS rowfilter,
           concat_ws(':', pubid, pubxmin, r.oid, s.oid, (
             SELECT d.xmin FROM pg_depend d
@@ -59,7 +63,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
         LEFT JOIN pg_publication_namespace s ON pnpubid = pubid AND pnnspid = relnamespace),
       effective AS (
         SELECT relid, root, attnames, rowfilter FROM published
-        WHERE NOT trim_array(path, 1) && ARRAY(SELECT relid FROM published WHERE is_via_root)),
+        WHERE NOT trim_array(path, 1) && ARRAY(SELECT relid FROM published WHERE is_via_root)
+          AND NOT (is_empty AND root IN (SELECT root FROM published WHERE NOT is_empty))),
       descendant (root, oid, path, attachment) AS (
         SELECT DISTINCT root, root, ARRAY[root], '' FROM published UNION ALL
         SELECT root, inhrelid, path || inhrelid, concat(attachment, ':', i.xmin)
@@ -182,14 +187,16 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
             WHERE classid = 'pg_class'::regclass AND objid = root AND objsubid = 0
               AND refclassid = 'pg_namespace'::regclass AND pnpubid IN (SELECT pubid FROM member) ORDER BY 1)),
         concat(n.xmin, ':', (SELECT t.xmin FROM pg_type t WHERE t.oid = c.reltype)),
-        CASE WHEN relkind = 'p' THEN concat(pg_stat_get_tuples_deleted('pg_inherits'::regclass), ':', (
+        CASE WHEN relkind = 'p' OR relhassubclass THEN concat(pg_stat_get_tuples_deleted('pg_inherits'::regclass), ':', (
           SELECT sum(hashtextextended(concat(f.oid, ':', u.xmin), 0))
           FROM pg_class f JOIN pg_attribute s ON s.attrelid = f.oid AND s.attnum = -1, LATERAL (
             SELECT xmin, cmin FROM pg_attribute WHERE attrelid = f.oid AND attnum > 0 AND NOT attisdropped
             ORDER BY attnum LIMIT 1) u
           WHERE f.relkind IN ('r', 'p', 'f') AND f.relpersistence <> 't' AND NOT (u.xmin = s.xmin AND u.cmin = s.cmin)))
           ELSE '' END,
-        relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root)
+        relkind = 'r' AND EXISTS (
+          SELECT FROM pg_inherits JOIN pg_class k ON k.oid = inhrelid WHERE inhparent = root AND k.relpersistence <> 't'),
+        root IN (SELECT root FROM effective GROUP BY 1 HAVING count(DISTINCT attnames) > 1)
       FROM (SELECT root, string_agg(DISTINCT membership, ',') AS membership FROM published GROUP BY 1) p
       JOIN pg_class c ON c.oid = root JOIN pg_namespace n ON n.oid = relnamespace ORDER BY root
       """;
@@ -267,7 +274,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
                           row.getString(8),
                           row.getString(9),
                           row.getString(10),
-                          row.getBoolean(11)));
+                          row.getBoolean(11),
+                          row.getBoolean(12)));
                 })
             .values(),
         PublishedTable::oid);

@@ -29,6 +29,9 @@ import org.postgresql.replication.LogSequenceNumber;
 final class SourceConnection implements AutoCloseable {
   static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(30);
 
+  static final String FLUSHED_LSN =
+      "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END";
+
   private static final int MIN_SERVER_VERSION = 15;
 
   private static final int TRANSACTION_TIMEOUT_VERSION = 17;
@@ -161,6 +164,24 @@ final class SourceConnection implements AutoCloseable {
     return queryRows(sql, row -> row.getString(1), parameters);
   }
 
+  /** Sends several statements in one message, and returns the first column of all their rows. */
+  List<String> queryScript(String sql) {
+    try (var statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      List<String> values = new ArrayList<>();
+      for (boolean hasRows = statement.execute(sql);
+          hasRows || statement.getUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        for (ResultSet result = statement.getResultSet(); hasRows && result.next(); ) {
+          values.add(result.getString(1));
+        }
+      }
+      return values;
+    } catch (SQLException failure) {
+      throw convertFailure(failure);
+    }
+  }
+
   String readDatabaseId() {
     return queryTexts(
             "SELECT system_identifier || '/' || d.oid FROM pg_control_system(), pg_database d WHERE datname = current_database()")
@@ -169,10 +190,7 @@ final class SourceConnection implements AutoCloseable {
 
   /** Returns the end of the log that the source can send. */
   long readFlushedLsn() {
-    return parseLsn(
-        queryTexts(
-                "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END")
-            .getFirst());
+    return parseLsn(queryTexts("SELECT " + FLUSHED_LSN).getFirst());
   }
 
   /**

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,11 +58,30 @@ record SourceHistoryCheck(
     requireFirstCommit(
         slot.source().publicationNames(), commit.lsn() + 1, position.lsn(), Optional.empty());
     if (confirmedLsn > commit.lsn()
-        && previous != null
-        && previous.slotRestartLsn() != current.slotRestartLsn()) {
+        && (previous == null
+            ? !isSameServer(slot, position)
+            : previous.slotRestartLsn() != current.slotRestartLsn())) {
       throw new CopyRequiredException(
           relationIds, "the source has restarted, and its slot may be another one");
     }
+  }
+
+  /**
+   * Returns whether the source has run without a restart since {@code position}. Unless that names
+   * its server, it must have been a primary since before the last commit, and the time of a
+   * promotion is unknown.
+   */
+  static boolean isSameServer(ReplicationSlot slot, SubscriptionPosition position) {
+    SubscriptionPosition.Server server = slot.readServer();
+    if (position.server() != null) {
+      return position.server().startTimeMicros() == server.startTimeMicros();
+    }
+    return TimeUnit.MICROSECONDS.toMillis(server.startTimeMicros())
+            < position.lastCommit().timeMillis()
+        && (server.timeline() == 1
+            || slot.connection()
+                .queryTexts("SELECT pg_last_wal_replay_lsn() IS NULL")
+                .contains("t"));
   }
 
   /** Raises 55000 unless {@code timeline} has the log of {@code ancestor} up to the position. */

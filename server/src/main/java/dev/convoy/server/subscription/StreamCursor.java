@@ -6,6 +6,7 @@ import com.google.common.base.Preconditions;
 import dev.convoy.cluster.schema.SubscriptionPosition;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes whole transactions from a stream to an applier, and tracks the position after the last.
@@ -18,6 +19,9 @@ final class StreamCursor {
   private long lsn;
   private SubscriptionPosition.Commit lastCommit;
   private long changeCount;
+
+  /** The message beyond the last {@code endLsn}. */
+  private ChangeStream.@Nullable SizedMessage deferredMessage;
 
   StreamCursor(ChangeStream stream, ChangeApplier applier, SubscriptionPosition start) {
     this.stream = stream;
@@ -51,8 +55,8 @@ final class StreamCursor {
 
   /**
    * Applies the next transaction or keepalive, if one begins within {@code timeout}. A transaction
-   * that committed at or above {@code endLsn} moves the position to {@code endLsn}, and ends this
-   * cursor.
+   * that committed at or above {@code endLsn} moves the position to {@code endLsn}, and is left for
+   * the next call.
    *
    * @param waitCheck runs periodically inside a transaction, and ends the wait by throwing
    */
@@ -60,7 +64,9 @@ final class StreamCursor {
       throws InterruptedException {
     SourceMessage.Begin transaction = null;
     while (true) {
-      ChangeStream.SizedMessage next = stream.pollMessage(timeout);
+      ChangeStream.SizedMessage next =
+          deferredMessage != null ? deferredMessage : stream.pollMessage(timeout);
+      deferredMessage = null;
       if (next == null) {
         if (transaction == null) {
           return;
@@ -71,6 +77,12 @@ final class StreamCursor {
       switch (next.message()) {
         case SourceMessage.Begin begin when begin.commitLsn() >= endLsn -> {
           lsn = endLsn;
+          deferredMessage = next;
+          return;
+        }
+        case SourceMessage.Keepalive keepalive when keepalive.lsn() > endLsn -> {
+          lsn = endLsn;
+          deferredMessage = next;
           return;
         }
         case SourceMessage.Begin begin -> {

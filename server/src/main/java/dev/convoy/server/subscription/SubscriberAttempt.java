@@ -57,6 +57,7 @@ record SubscriberAttempt(
     ChangeApplier applier;
     try (var _ = new CommitAcknowledger(subscription.source())) {
       checkSourceHistory();
+      progress.setCheckedConnection(connection);
       if (subscription.needsCopy(session.readCatalog())) {
         copyTables(Duration.ZERO);
       }
@@ -123,8 +124,11 @@ record SubscriberAttempt(
       Stopwatch sampleAge = Stopwatch.createUnstarted();
       while (true) {
         cursor.applyTransaction(
-            Long.MAX_VALUE, POLL_TIMEOUT, () -> sampleSource(stream, sampleAge));
-        if (cursor.getApplier().isHalfFull()
+            applier.getSchema().getNextCheckLsn(),
+            POLL_TIMEOUT,
+            () -> sampleSource(stream, sampleAge));
+        if (cursor.getLsn() >= applier.getSchema().getNextCheckLsn()
+            || cursor.getApplier().isHalfFull()
             || batchAge.elapsed().compareTo(MAX_BATCH_DURATION) >= 0
             || (stream.isDrained() && commitAge.elapsed().compareTo(MIN_COMMIT_INTERVAL) >= 0)) {
           commitAge.reset().start();

@@ -23,6 +23,22 @@ final class SubscriptionProgress {
   private @Nullable String lastError;
   private int failureCount;
   private List<String> ignoredTables = List.of();
+  private volatile @Nullable SourceConnection checkedConnection;
+
+  /** The source had the applied log on {@code connection}, which its restart would end. */
+  void setCheckedConnection(SourceConnection connection) {
+    checkedConnection = connection;
+  }
+
+  /** Raises the connection's failure if that has ended. */
+  boolean probeCheckedConnection() {
+    SourceConnection connection = checkedConnection;
+    if (connection == null) {
+      return false;
+    }
+    connection.executeSql("SELECT 1");
+    return true;
+  }
 
   synchronized void setIgnoredTables(List<String> names) {
     ignoredTables = names;

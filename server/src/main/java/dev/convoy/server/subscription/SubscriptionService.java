@@ -44,7 +44,18 @@ public final class SubscriptionService implements AutoCloseable {
     transport.registerHandler(
         SubscriptionMonitor.PROGRESS,
         (_, request) -> CompletableFuture.completedFuture(handleRequest(request)));
+    transport.registerHandler(
+        SubscriptionMonitor.SOURCE_CHECK,
+        (_, request) ->
+            CompletableFuture.supplyAsync(() -> checkSource(request), Thread::startVirtualThread));
     Thread.ofVirtual().name("subscription-service").start(this::runPolls);
+  }
+
+  private boolean checkSource(SubscriptionMonitor.ProgressRequest request) {
+    Subscriber subscriber = subscribers.get(request.name());
+    return subscriber != null
+        && subscriber.getRevision() == request.revision()
+        && subscriber.getProgress().probeCheckedConnection();
   }
 
   private synchronized SubscriptionMonitor.Progress handleRequest(

@@ -1,7 +1,5 @@
 package dev.convoy.server.subscription;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Splitter;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.schema.CatalogContents;
@@ -16,7 +14,6 @@ import dev.convoy.parser.syntax.SubscriptionStatement;
 import dev.convoy.server.activity.SubscriptionMonitor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  * because a rollback could not undo its effect on the source.
  */
 public record SubscriptionStatements(
-    Cluster cluster, SubscriberSession session, Consumer<String> notices) {
-  private static final Duration WAIT_POLL_INTERVAL = Duration.ofMillis(10);
-
+    Cluster cluster,
+    SubscriptionMonitor monitor,
+    SubscriberSession session,
+    Consumer<String> notices) {
   public void runStatement(SubscriptionStatement statement) {
     CatalogContents contents =
         session.callInStatement(
@@ -73,11 +71,13 @@ public record SubscriptionStatements(
                       notices.accept(
                           "subscription \"" + statement.name() + "\" does not exist, skipping"));
       case DROP -> dropSubscription(existing.get());
-      case WAIT -> awaitLsn(statement.name(), SourceConnection.parseLsn(statement.text()));
+      case WAIT ->
+          new LsnWaiter(cluster, monitor, session)
+              .waitForLsn(statement.name(), SourceConnection.parseLsn(statement.text()));
     }
   }
 
-  private static Subscription getSubscription(CatalogContents contents, String name) {
+  static Subscription getSubscription(CatalogContents contents, String name) {
     return contents
         .find(CatalogMap.SUBSCRIPTIONS, name)
         .orElseThrow(
@@ -238,23 +238,50 @@ public record SubscriptionStatements(
                   .orElse(null));
         });
     for (PublishedTable published : unmatched.values()) {
-      if (requireNonNull(published.versions()).hasChildren()) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED, SchemaTracker.describeInheritance(published));
+      if (published.heaps().isEmpty() && !published.isPublishedViaRoot()) {
+        tryAddTable(definitions, catalog, published);
+      } else {
+        addTable(definitions, catalog, published);
       }
-      putTable(
-          definitions.prepareTable(published),
-          new SubscribedTable(subscription.name(), published, true));
-      catalog
-          .listOmittedColumns(published)
-          .forEach(
-              column ->
-                  notices.accept(
-                      "the source does not publish the generated column "
-                          + published.getLabel()
-                          + "."
-                          + column));
     }
+  }
+
+  /** PostgreSQL does not list a table without partitions as published, so it fails no statement. */
+  private void tryAddTable(
+      TableDefinitions definitions, SourceCatalog catalog, PublishedTable published) {
+    session.executeSql("SAVEPOINT new_table");
+    try {
+      addTable(definitions, catalog, published);
+    } catch (SqlException failure) {
+      if (!Subscriber.isPermanent(failure) && failure.getState() != SqlState.OBJECT_IN_USE) {
+        throw failure;
+      }
+      session.executeSql("ROLLBACK TO new_table");
+      notices.accept(
+          "table %s, which has no partitions, is ignored: %s"
+              .formatted(published.getLabel(), failure.getMessage()));
+    }
+    session.executeSql("RELEASE new_table");
+  }
+
+  private void addTable(
+      TableDefinitions definitions, SourceCatalog catalog, PublishedTable published) {
+    Optional<String> refusal = SchemaTracker.findUnsupportedDefinition(published);
+    if (refusal.isPresent()) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal.get());
+    }
+    putTable(
+        definitions.prepareTable(published),
+        new SubscribedTable(definitions.subscription().name(), published, true));
+    catalog
+        .listOmittedColumns(published)
+        .forEach(
+            column ->
+                notices.accept(
+                    "the source does not publish the generated column "
+                        + published.getLabel()
+                        + "."
+                        + column));
   }
 
   private void putTable(long relationId, @Nullable SubscribedTable table) {
@@ -331,30 +358,5 @@ public record SubscriptionStatements(
           transaction.putEntry(CatalogMap.SUBSCRIPTION_POSITIONS, name, null);
         });
     session.commit();
-  }
-
-  private void awaitLsn(String name, long lsn) {
-    while (true) {
-      CatalogContents contents = session.readCatalog();
-      Subscription subscription = getSubscription(contents, name);
-      // The position of a failed subscription may belong to a log that the source has lost.
-      if (subscription.failure() == null
-          && subscription.getPosition(contents).lsn() >= lsn
-          && lsn >= 0
-          && !subscription.needsCopy(contents)) {
-        return;
-      }
-      if (!subscription.isRunnable()) {
-        throw new SqlException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "subscription \"%s\" is %s; see convoy.subscriptions"
-                .formatted(name, SubscriptionMonitor.getState(subscription, contents)));
-      }
-      try {
-        Thread.sleep(WAIT_POLL_INTERVAL);
-      } catch (InterruptedException interruption) {
-        throw new SqlException(SqlState.QUERY_CANCELED, "the wait was cancelled", interruption);
-      }
-    }
   }
 }

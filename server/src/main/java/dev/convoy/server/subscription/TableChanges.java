@@ -7,6 +7,7 @@ import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.schema.PublishedTable;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -27,21 +28,21 @@ record TableChanges(PublishedTable previous, PublishedTable current) {
   /**
    * Returns whether COPY has printed the rows of a snapshot with the definition {@code previous}.
    * The source takes the columns, labels and row filters from its latest catalog. {@link
-   * TableCopier} has checked the columns of each COPY, but not the names in its row filter.
+   * TableCopier} has checked the columns of each COPY, but the text of its row filter may have been
+   * produced after a rename.
    */
   boolean hasSameOutput() {
-    boolean hasRowFilter =
-        previous.heaps().stream().anyMatch(heap -> !heap.rowFilter().equals("true"));
+    Map<Long, PublishedTable.Heap> heaps =
+        Maps.uniqueIndex(current.heaps(), PublishedTable.Heap::oid);
     return hasSameMembership()
+        && previous.heaps().stream()
+            .allMatch(old -> heaps.getOrDefault(old.oid(), old).rowFilter().equals(old.rowFilter()))
         && previous.attributes().stream()
             .allMatch(
                 old ->
                     current
                         .findAttribute(old.number())
-                        .filter(
-                            attribute ->
-                                attribute.typeOid() == old.typeOid()
-                                    && (!hasRowFilter || attribute.xmin() == old.xmin()))
+                        .filter(attribute -> attribute.typeOid() == old.typeOid())
                         .map(TableChanges::listStructureVersions)
                         .filter(
                             versions ->

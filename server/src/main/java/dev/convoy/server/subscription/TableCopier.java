@@ -132,7 +132,8 @@ record TableCopier(
 
   /**
    * COPY resolves its columns in the latest catalog, as pg_typeof and pg_identify_object_as_address
-   * do, whereas pg_attribute shows the snapshot. The heap's lock prevents any later change.
+   * do, whereas pg_attribute shows the snapshot. The row filter can name unpublished columns. The
+   * heap's lock prevents any later change.
    */
   private static void requireSameColumns(SourceConnection connection, Range range) {
     String types =
@@ -143,7 +144,8 @@ record TableCopier(
         .queryTexts(
             """
             SELECT ARRAY[%s]::oid[] = ?::int8[]::oid[] AND NOT EXISTS (
-              SELECT FROM pg_attribute a WHERE a.attrelid = ? AND a.attname = ANY (?::name[]) AND a.attname::text
+              SELECT FROM pg_attribute a WHERE a.attrelid = ? AND a.attnum > 0
+                AND (a.attname = ANY (?::name[]) OR strpos(nullif(?, 'true'), quote_ident(a.attname)) > 0) AND a.attname::text
                 IS DISTINCT FROM (pg_identify_object_as_address('pg_class'::regclass, a.attrelid, a.attnum)).object_names[3])
             FROM (SELECT) single_row LEFT JOIN ONLY %s heap ON false
             """
@@ -152,7 +154,8 @@ record TableCopier(
                 .mapToLong(PublishedTable.Attribute::typeOid)
                 .toArray(),
             range.heap().oid(),
-            range.table().listColumnNames().toArray(String[]::new))
+            range.table().listColumnNames().toArray(String[]::new),
+            range.heap().rowFilter())
         .contains("t")) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,

@@ -1,5 +1,7 @@
 package dev.convoy.server.subscription;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Preconditions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.format.ValueParser;
@@ -44,6 +46,12 @@ final class Tuple {
 
   boolean isNull(int index) {
     return values[index] == null;
+  }
+
+  /** Returns null for NULL, and for a value that was not sent. */
+  @Nullable String getText(int index) {
+    byte[] value = values[index];
+    return value == null || isUnchanged(index) ? null : new String(value, UTF_8);
   }
 
   boolean isComplete() {
