@@ -378,6 +378,29 @@ class SourceChangeTest {
   }
 
   @Test
+  void renamesLabelBesideTemporaryCopy() throws SQLException {
+    changeSource(ENUM_TABLE);
+    createSubscription("");
+    convoy.execute("CREATE INDEX ON t (v) WHERE v <> 'a'");
+    convoy.execute("CREATE TEMPORARY TABLE scratch AS TABLE t");
+    changeSource("ALTER TYPE e RENAME VALUE 'b' TO 'x'");
+    assertSameRows("TABLE t", "SELECT v FROM t WHERE v = 'x' AND v <> 'a'");
+  }
+
+  @Test
+  void copiesIfLocalEnumHasFormerNameOfNewLabel() throws SQLException {
+    changeSource(ENUM_TABLE);
+    convoy.execute("CREATE SCHEMA " + name + "; CREATE TYPE e AS ENUM ('a', 'b', 'c', 'lost')");
+    createSubscription("");
+    convoy.execute("ALTER SUBSCRIPTION " + name + " DISABLE");
+    changeSource("ALTER TYPE e ADD VALUE 'lost'");
+    changeSource("INSERT INTO t VALUES ('lost')");
+    changeSource("ALTER TYPE e RENAME VALUE 'lost' TO 'missing'");
+    convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+    assertSameRows("TABLE t");
+  }
+
+  @Test
   void acceptsUniqueKeyButNoOtherRewrite() throws SQLException {
     changeSource(
         "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)");

@@ -9,6 +9,7 @@ import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.EnumDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlException;
@@ -121,7 +122,10 @@ final class EnumWriter {
     return usages;
   }
 
-  /** Returns whether a table outside the subscription has a column of the enum. */
+  /**
+   * Returns whether a table outside the subscription has a column of the enum. A temporary table
+   * does not count, or any reader could change the type of the subscribed columns.
+   */
   private boolean isUsedElsewhere(long typeId) {
     CatalogContents contents = session.readCatalog();
     Set<Long> ownIds = subscription.listTables(contents).keySet();
@@ -131,6 +135,7 @@ final class EnumWriter {
             relation ->
                 relation instanceof RelationDescriptor.Table table
                         && table.materialization() == null
+                        && !TemporarySchema.isTemporary(table.schema())
                     ? table.descriptor().columns().stream()
                     : Stream.empty())
         .map(column -> column.type().getScalarType().enumType())

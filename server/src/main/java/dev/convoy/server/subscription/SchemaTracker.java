@@ -10,6 +10,7 @@ import dev.convoy.types.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -63,6 +64,9 @@ final class SchemaTracker {
   /** The heaps that were created before the last commit. */
   private Set<Long> committedHeapOids;
 
+  /** The enum labels that were added before the last commit. */
+  private Set<Long> committedLabelOids;
+
   /** {@code alterListener} runs before the columns of a table change. */
   SchemaTracker(
       TableDefinitions definitions,
@@ -77,6 +81,7 @@ final class SchemaTracker {
     this.alterListener = alterListener;
     session = definitions.session();
     committedHeapOids = listHeapOids();
+    committedLabelOids = listLabelOids();
     observedTables =
         visibility == null
             ? catalog.readTables()
@@ -94,6 +99,28 @@ final class SchemaTracker {
         .flatMap(table -> table.heaps().stream())
         .map(PublishedTable.Heap::oid)
         .collect(Collectors.toSet());
+  }
+
+  private Set<Long> listLabelOids() {
+    return listSources().stream()
+        .flatMap(table -> table.attributes().stream())
+        .map(PublishedTable.Attribute::enumDefinition)
+        .filter(Objects::nonNull)
+        .flatMap(definition -> definition.labelOids().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** A new label may have been streamed under another name, which the local enum must refuse. */
+  private void requireUnambiguousLabels(long relationId) {
+    for (PublishedTable.Attribute attribute : getSource(relationId).attributes()) {
+      PublishedTable.EnumDefinition definition = attribute.enumDefinition();
+      if (definition != null
+          && !committedLabelOids.containsAll(definition.labelOids())
+          && definitions.hasOtherLabels(relationId, attribute)) {
+        throw requestCopy(
+            relationId, "a new label of its column " + attribute.name() + " may have been renamed");
+      }
+    }
   }
 
   void beginTransaction(SourceMessage.Begin transaction) {
@@ -201,7 +228,9 @@ final class SchemaTracker {
     }
     if (!isObservationApplied) {
       List.copyOf(tables.keySet()).forEach(this::adoptDefinition);
+      tables.keySet().forEach(this::requireUnambiguousLabels);
       committedHeapOids = listHeapOids();
+      committedLabelOids = listLabelOids();
       isObservationApplied = true;
       changeCount = 0;
     }

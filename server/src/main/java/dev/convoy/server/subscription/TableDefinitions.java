@@ -272,6 +272,16 @@ record TableDefinitions(
     return findType(getTable(relationId), attribute).equals(Optional.of(SqlType.TEXT));
   }
 
+  /** Returns whether the column is of a local enum with a label that the source's enum lacks. */
+  boolean hasOtherLabels(long relationId, PublishedTable.Attribute attribute) {
+    PublishedTable.EnumDefinition definition = attribute.enumDefinition();
+    return definition != null
+        && findType(getTable(relationId), attribute)
+            .map(type -> type.getScalarType().enumType())
+            .filter(type -> !definition.labels().containsAll(type.labels()))
+            .isPresent();
+  }
+
   void dropNotNull(long relationId, String columnName) {
     executeAlteration(
         relationId, "ALTER COLUMN " + SourceConnection.quoteName(columnName) + " DROP NOT NULL");
