@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -323,16 +322,33 @@ class SourceChangeTest {
   }
 
   @Test
+  void copiesAttachedPartitionAfterRolledBackDrop() throws SQLException {
+    changeSource(ONE_PARTITION + "ALTER PUBLICATION $name SET TABLE t");
+    createSubscription("");
+    convoy.execute("ALTER SUBSCRIPTION " + name + " DISABLE");
+    SourceServer.waitForRow(
+        source,
+        "SELECT 1 FROM pg_replication_slots WHERE slot_name = '" + name + "' AND NOT active");
+    changeSource(
+        "CREATE TABLE high (LIKE t); INSERT INTO high VALUES (11); ALTER TABLE t ATTACH PARTITION high DEFAULT");
+    changeSource("BEGIN; DROP TABLE high; ROLLBACK");
+    convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+    assertSameRows("TABLE t");
+  }
+
+  @Test
   void followsDropOfReferencedTemporaryTable() throws Exception {
     changeSource("CREATE TABLE t (v regclass)");
     createSubscription(" WITH (text_columns = 'v')");
     changeSource("CREATE TEMPORARY TABLE scratch (id int); INSERT INTO t VALUES ('scratch')");
     SourceServer.waitForRow(convoy, "SELECT 1 FROM t WHERE v LIKE 'pg_temp%.scratch'");
+    try (SqlClient writer = openSource()) {
+      // A further copy would wait for this transaction.
+      writer.execute("BEGIN; SELECT pg_current_xact_id()");
+      assertSameRows();
+    }
     changeSource("DROP TABLE scratch");
-    assertSameRows();
-    List<String> expected = source.queryRows("TABLE t");
-    List<String> actual = convoy.queryRows("TABLE t");
-    KnownIssues.expectFailure("wire-13", () -> assertThat(actual).isEqualTo(expected));
+    assertSameRows("TABLE t");
   }
 
   @Test

@@ -164,6 +164,20 @@ public record PublishedTable(
         newVersions);
   }
 
+  public PublishedTable withMembership(String newMembership) {
+    return new PublishedTable(
+        oid,
+        schema,
+        name,
+        attributes,
+        maxAttributeNumber,
+        keyNumbers,
+        newMembership,
+        isPublishedViaRoot,
+        heaps,
+        versions);
+  }
+
   public String getLabel() {
     return schema + "." + name;
   }

@@ -84,7 +84,7 @@ final class SchemaTracker {
     committedLabelOids = listLabelOids();
     observedTables =
         visibility == null
-            ? catalog.readTables()
+            ? TemporaryNames.addVersions(catalog.readTables(), listSources(), catalog.connection())
             : Maps.uniqueIndex(listSources(), PublishedTable::oid);
     refreshObservation();
     requireCompatibleDefinitions();
@@ -157,7 +157,7 @@ final class SchemaTracker {
       CommitPoint point =
           CommitPoint.tryBeginSnapshot(catalog.connection())
               .orElseThrow(SnapshotRequiredException::new);
-      String newFingerprint = catalog.readFingerprint(listSources());
+      String newFingerprint = readFingerprint();
       Map<Long, PublishedTable> newTables =
           newFingerprint.equals(fingerprint) ? null : catalog.readTables();
       point.endSnapshot(catalog.connection());
@@ -176,16 +176,21 @@ final class SchemaTracker {
     }
     visibility.requireVisibleDefinitions();
     observedLsn = catalog.connection().readFlushedLsn();
-    String newFingerprint = catalog.readFingerprint(listSources());
+    String newFingerprint = readFingerprint();
     if (!newFingerprint.equals(fingerprint)) {
       replaceObservation(newFingerprint, catalog.readCurrentTables());
     }
   }
 
+  private String readFingerprint() {
+    return catalog.readFingerprint(listSources())
+        + TemporaryNames.readFingerprint(listSources(), catalog.connection());
+  }
+
   private void replaceObservation(String newFingerprint, Map<Long, PublishedTable> newTables) {
     Map<Long, PublishedTable> previous = observedTables;
     fingerprint = newFingerprint;
-    observedTables = newTables;
+    observedTables = TemporaryNames.addVersions(newTables, listSources(), catalog.connection());
     isObservationApplied = false;
     requireCompatibleDefinitions();
     if (!listSources().stream()

@@ -140,6 +140,13 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
           .formatted(NESTED_TYPES, TYPE_VERSIONS);
 
   /**
+   * Whether the row u of pg_attribute is from the command that created the system column s. A later
+   * change overwrites cmin, even if it is rolled back.
+   */
+  private static final String IS_ORIGINAL_COLUMN =
+      "u.xmin = s.xmin AND u.cmin = s.cmin AND u.xmax = 0 AND s.xmax = 0";
+
+  /**
    * ATTACH PARTITION updates the user columns' rows, but not those of the system columns. SET
    * UNLOGGED replaces the TOAST table, unlike TRUNCATE and VACUUM FULL, and is refused for a table
    * that a publication names. SET EXPRESSION rewrites a single partition, and replaces a default.
@@ -148,7 +155,7 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
       """
       SELECT root, oid, relfilenode, EXISTS (SELECT FROM unnest(path[2:]) ancestor WHERE NOT EXISTS (
           SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
-          WHERE attrelid = ancestor AND u.attnum > 0 AND s.attnum = -1 AND u.xmin = s.xmin AND u.cmin = s.cmin OFFSET 0)),
+          WHERE attrelid = ancestor AND u.attnum > 0 AND s.attnum = -1 AND %s OFFSET 0)),
         coalesce(rowfilter, 'true'), attachment,
         CASE WHEN oid IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid IN (SELECT pubid FROM member))
           THEN coalesce((SELECT max(d.oid) FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
@@ -156,7 +163,8 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
           ELSE coalesce(nullif(reltoastrelid, 0), relfilenode) END,
         relkind = 'r' AND relpersistence = 'p'
       FROM heap JOIN pg_class c USING (oid) ORDER BY oid
-      """;
+      """
+          .formatted(IS_ORIGINAL_COLUMN);
 
   /**
    * The key is the primary key or identity index whose columns are in the replica identity of each
@@ -373,8 +381,9 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
             """
             SELECT 1 FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
             WHERE attrelid = ? AND u.attnum > 0 AND NOT u.attisdropped AND s.attnum = -1
-              AND (age(u.xmin) > age(?::text::xid) OR u.xmin = s.xmin AND u.cmin = s.cmin)
-            """,
+              AND (age(u.xmin) > age(?::text::xid) OR %s)
+            """
+                .formatted(IS_ORIGINAL_COLUMN),
             oid,
             transactionId)
         .isEmpty();

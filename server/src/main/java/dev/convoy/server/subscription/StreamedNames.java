@@ -28,7 +28,7 @@ final class StreamedNames {
       """
       SELECT name FROM unnest(?::text[]) value, unnest(%s) name WHERE name !~ '^([0-9]+|-)$'
       EXCEPT SELECT o.oid::%s::text FROM %s o JOIN pg_namespace n ON n.oid = o.%s, pg_replication_slots
-      WHERE slot_name = ? AND nspname !~ '^pg_(toast_)*temp_'
+      WHERE slot_name = ? AND nspname !~ ?
         AND age(o.xmin) NOT BETWEEN 0 AND age(catalog_xmin) AND age(n.xmin) NOT BETWEEN 0 AND age(catalog_xmin)
       """;
 
@@ -72,7 +72,8 @@ final class StreamedNames {
                     catalog.tableName(),
                     catalog.schemaColumnName()),
                 values.get(column).toArray(String[]::new),
-                slotName)
+                slotName,
+                "^" + TemporaryNames.SCHEMA_PATTERN)
             .isEmpty();
   }
 }

@@ -212,6 +212,15 @@ record SubscriberAttempt(
       if (!copied.isEmpty()) {
         loadCheckedTables(copied, reader, snapshot);
       }
+      copied.forEach(
+          (relationId, table) -> {
+            if (definitions.hasTemporaryName(relationId, table)) {
+              session.putSubscribedTable(
+                  relationId,
+                  new SubscribedTable(
+                      subscription.name(), TemporaryNames.addVersion(table, reader), false));
+            }
+          });
       positions.commitLsn(
           snapshot.lsn(),
           new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()),

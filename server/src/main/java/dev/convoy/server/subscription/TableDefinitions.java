@@ -96,16 +96,34 @@ record TableDefinitions(
                   "table %s belongs to subscription \"%s\"; rename it, or move it to another schema"
                       .formatted(published.getLabel(), other.subscriptionName()));
             });
-    if (Boolean.TRUE.equals(
-        requireNonNull(session.executeSql("SELECT EXISTS (TABLE " + sqlName + ")"))
-            .getVector(0)
-            .getValue(0))) {
+    if (hasRows("TABLE " + sqlName)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "table " + published.getLabel() + " is not empty; truncate or drop it");
     }
     checkColumns(getTable(relation.relationId()), published);
     return relation.relationId();
+  }
+
+  private boolean hasRows(String query) {
+    return Boolean.TRUE.equals(
+        requireNonNull(session.executeSql("SELECT EXISTS (" + query + ")"))
+            .getVector(0)
+            .getValue(0));
+  }
+
+  /** Returns whether a stored value may name a temporary object of the source. */
+  boolean hasTemporaryName(long relationId, PublishedTable published) {
+    return published.attributes().stream()
+        .filter(StreamedNames::isPrintedBy)
+        .anyMatch(
+            attribute ->
+                hasRows(
+                    "SELECT FROM %s WHERE %s::text ~ '%s'"
+                        .formatted(
+                            lockName(relationId),
+                            SourceConnection.quoteName(attribute.name()),
+                            TemporaryNames.SCHEMA_PATTERN)));
   }
 
   private void checkColumns(TableDescriptor table, PublishedTable published) {
