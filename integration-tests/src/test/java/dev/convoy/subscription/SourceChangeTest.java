@@ -157,6 +157,11 @@ class SourceChangeTest {
             "ALTER TABLE t ALTER v TYPE text COLLATE \"C.utf8\"",
             "SELECT upper(v) FROM t"),
         new Change(
+            "columns get narrower types",
+            "CREATE TABLE t (id bigint PRIMARY KEY, n bigint, s text, v box); INSERT INTO t VALUES (1, 3, '10'), (2, 4, '9')",
+            "ALTER TABLE t ALTER id TYPE int, ALTER n TYPE smallint, ALTER s TYPE int USING s::int, ALTER v TYPE int USING n",
+            "SELECT sum(id) / count(*), sum(n) / count(*), max(s), sum(v) FROM t"),
+        new Change(
             "an enum is replaced",
             ENUM_TABLE,
             "ALTER TYPE e RENAME TO old; CREATE TYPE e AS ENUM ('c', 'b'); ALTER TABLE t ALTER v TYPE e USING v::text::e, ALTER w TYPE e[] USING w::text::e[]",
@@ -391,6 +396,26 @@ class SourceChangeTest {
     changeSource("ALTER TYPE e RENAME VALUE 'b' TO 'x'");
     assertSameRows("TABLE t");
     assertThat(convoy.queryRows("TABLE own")).containsExactly("b");
+  }
+
+  @Test
+  void followsEnumToEarlierName() throws SQLException {
+    changeSource(ENUM_TABLE);
+    createSubscription("");
+    for (String names : List.of("e RENAME TO f", "f RENAME TO e", "e RENAME TO f")) {
+      changeSource("ALTER TYPE " + names);
+      assertSameRows("SELECT pg_typeof(v) FROM t");
+    }
+  }
+
+  @Test
+  void keepsWiderLocalType() throws SQLException {
+    changeSource("CREATE TABLE t AS SELECT 1 AS n");
+    convoy.execute("CREATE SCHEMA " + name + "; CREATE TABLE t (n bigint)");
+    createSubscription("");
+    changeSource("ALTER TABLE t ALTER n TYPE smallint");
+    assertSameRows("TABLE t");
+    assertThat(convoy.queryValue("SELECT pg_typeof(n) FROM t")).isEqualTo("bigint");
   }
 
   @Test

@@ -30,6 +30,8 @@ import java.util.stream.Stream;
 final class EnumWriter {
   private final SubscriberSession session;
   private final Subscription subscription;
+
+  /** Has the last written definition of each enum. */
   private final Map<EnumDefinition, Long> writtenTypeIds = new HashMap<>();
 
   /** A subscribed column stores the source's enum {@code source} as the local {@code typeId}. */
@@ -51,9 +53,15 @@ final class EnumWriter {
       // Waits for a client's open change of the labels.
       session.startWrite(List.of(typeId)).snapshot().close();
       addLabels(typeId, definition.labels());
+      writtenTypeIds.keySet().removeIf(definition::isSameType);
       writtenTypeIds.put(definition, typeId);
     }
     return formatName(typeId);
+  }
+
+  /** Returns the last written definition of the same enum, which no table may have stored yet. */
+  Optional<EnumDefinition> findWrittenDefinition(EnumDefinition definition) {
+    return writtenTypeIds.keySet().stream().filter(definition::isSameType).findAny();
   }
 
   private long prepareEnum(EnumDefinition definition) {
@@ -79,7 +87,8 @@ final class EnumWriter {
         renameLabels(usage.typeId(), usage.source(), definition);
       }
       if (!isShared) {
-        renameEnum(usage.typeId(), usage.source(), definition);
+        renameEnum(
+            usage.typeId(), findWrittenDefinition(definition).orElse(usage.source()), definition);
       }
       return usage.typeId();
     }

@@ -374,6 +374,8 @@ final class SchemaTracker {
   private void adoptDefinition(long relationId) {
     PublishedTable previous = getSource(relationId);
     PublishedTable current = getObservedDefinition(relationId);
+    // An enum that was renamed for buffered rows may have its stored name again.
+    definitions.updateEnums(relationId, previous, current);
     if (current.equals(previous)) {
       return;
     }

@@ -39,6 +39,8 @@ record TableDefinitions(
     EnumWriter enums) {
   static final String TEMPORARY_PREFIX = "convoy_renamed_";
 
+  private static final String UNICODE_COLLATION = " COLLATE \"C.utf8\"";
+
   /** Leaves room for a suffix within the 63 bytes of a name. */
   private static final int MAX_PREFIX_BYTES = 52;
 
@@ -279,6 +281,10 @@ record TableDefinitions(
                   old ->
                       old.enumDefinition() != null
                           && (definition.equals(old.enumDefinition())
+                                  && enums
+                                      .findWrittenDefinition(definition)
+                                      .orElse(definition)
+                                      .equals(definition)
                               || isStoredAsText(relationId, old)))
               .isEmpty()) {
         var _ = enums.writeEnum(definition);
@@ -364,6 +370,7 @@ record TableDefinitions(
         String typeName = chooseType(current, attribute);
         SqlType type = findType(getTable(relationId), attribute).orElseThrow();
         if (!isAtLeast(type, typeName)
+            || (isChosenType(type, previous, old) && !isType(type, typeName))
             || (!Objects.equals(old.collation(), attribute.collation())
                 && !hasCollation(type, attribute))) {
           alter.accept(
@@ -379,6 +386,32 @@ record TableDefinitions(
             || current.listKeyNames().contains(altered.columns().get(altered.shardKey()).name()))) {
       alter.accept("ADD " + formatKey(current));
     }
+  }
+
+  /** Returns whether {@code type} is that of a created table, and not a wider one of the user. */
+  private boolean isChosenType(
+      SqlType type, PublishedTable published, PublishedTable.Attribute attribute) {
+    return attribute.enumDefinition() == null
+        && findStoredType(attribute)
+            .or(
+                () ->
+                    Optional.of("text")
+                        .filter(
+                            _ ->
+                                isTextColumn(published, attribute)
+                                    || TypeMapping.isTextEquivalent(attribute.typeName())))
+            .filter(name -> isType(type, name) || isType(type, name + UNICODE_COLLATION))
+            .isPresent();
+  }
+
+  private boolean isType(SqlType type, String typeName) {
+    return session.findType(typeName).equals(Optional.of(type));
+  }
+
+  private Optional<String> findStoredType(PublishedTable.Attribute attribute) {
+    return TypeMapping.findStoredType(
+            attribute.typeName(), session.findType(attribute.typeName()).isPresent())
+        .filter(name -> session.findType(name).isPresent());
   }
 
   private boolean hasNewType(
@@ -412,12 +445,9 @@ record TableDefinitions(
       return enums.writeEnum(attribute.enumDefinition())
           + (attribute.typeName().endsWith("[]") ? "[]" : "");
     }
-    Optional<String> storedType =
-        TypeMapping.findStoredType(
-                attribute.typeName(), session.findType(attribute.typeName()).isPresent())
-            .filter(name -> session.findType(name).isPresent());
+    Optional<String> storedType = findStoredType(attribute);
     if (storedType.isPresent() && hasUnicodeCollation(attribute)) {
-      return storedType.get() + " COLLATE \"C.utf8\"";
+      return storedType.get() + UNICODE_COLLATION;
     }
     if (storedType.isPresent() && TypeMapping.isSupportedCollation(attribute.collation())) {
       return storedType.get();
