@@ -20,7 +20,7 @@ These were judged by reading, and not built.
 | Option | Why not |
 |---|---|
 | Copy after every difference | Adding a column would copy a large table. |
-| Commit only at the LSNs of catalog reads | It needs no versions, but every backlog would be one commit, which each failure restarts. |
+| Commit only at the LSNs of catalog reads | It needs no versions, but every backlog would be one commit, which each failure restarts. Only [tables with partitions](subscription_commit_points.md) need it. |
 | Read the full definitions before each commit | That takes 0.4 s with 3,650 partitions. |
 | An event trigger on the source | It needs a superuser there, and existing subscriptions lack it. |
 

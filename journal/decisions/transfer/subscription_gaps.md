@@ -29,6 +29,4 @@ These were judged by reading, and not built.
 | Write a marker into the source's log | A standby cannot. |
 | Copy from a restored source without asking | Convoy may have the only copy of the lost commits. |
 
-## Limits
-
-A table that is attached and detached again between two reads of the catalog, and not written meanwhile, leaves no trace in the stream. Snapshots at the LSNs in between lack its rows.
+A table that is attached and dropped between two reads of the catalog needs [commit points](subscription_commit_points.md).

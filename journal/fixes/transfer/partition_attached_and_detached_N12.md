@@ -2,12 +2,12 @@
 
 Known from release 0.3.0, N12.
 
-**Symptom.** During a backlog, the snapshots between both changes lacked its rows.
+**Symptom.** During a backlog, the snapshots between both changes lacked its rows. The same held for a child by `INHERITS`.
 
-**Cause.** Neither the stream nor the parent's catalog rows have a trace.
+**Cause.** Neither the stream nor the parent's catalog rows have a trace. If the partition is dropped too, only the delayed statistics have one.
 
-**Fix.** `Versions.detachVersion` covers the first column of every table, which a detach updates, and the count of deletions from `pg_inherits`. A difference delays commits until the stream has passed it. **Still open:** if the partition is dropped too, only that count changes. The source publishes it seconds later, or never with `track_counts = off`. Committing only at catalog reads would close that, but apply every backlog in one commit.
+**Fix.** `Versions.detachVersion` reveals a detach. For a drop, a subscription with such a table commits only at a `CommitPoint`, an LSN at which it has read the catalog. [The decision](../../decisions/transfer/subscription_commit_points.md) has the options.
 
-**Test.** `SourceChangeTest.showsOnlyStatesOfSource`, which compares every snapshot with the source's commits. `KnownSubscriptionIssueTest` shows the open part.
+**Test.** `SourceChangeTest.hidesChildThatWasAttachedAndDropped` and `showsOnlyStatesOfSource`, and `RandomSubscriptionTest`.
 
-**Cost.** DDL on unrelated tables can delay the commits of a subscription with a partitioned table. Not measured.
+**Cost.** Such a subscription applies a backlog in one commit, and reads the catalog twice for each commit. DDL on unrelated tables can delay it. Not measured.

@@ -44,15 +44,10 @@ public record PublishedTable(
    * @param detachVersion changes if any table may have ceased to be a partition; empty unless this
    *     table is partitioned, or has had a child
    * @param hasChildren whether a table INHERITS from it
-   * @param hasConflictingColumnLists whether its partitions or publications have different columns
    */
   @Tag("PublishedVersions")
   public record Versions(
-      String contentVersion,
-      String nameVersion,
-      String detachVersion,
-      boolean hasChildren,
-      boolean hasConflictingColumnLists) {}
+      String contentVersion, String nameVersion, String detachVersion, boolean hasChildren) {}
 
   /**
    * A column.

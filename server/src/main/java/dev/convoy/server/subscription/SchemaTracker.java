@@ -449,7 +449,7 @@ final class SchemaTracker {
               + " has children by INHERITS, whose rows its local table would lack; remove it from the"
               + " publication, or detach them with ALTER TABLE ... NO INHERIT");
     }
-    if (versions.hasConflictingColumnLists()) {
+    if (versions.contentVersion().startsWith(SourceCatalog.COLUMN_CONFLICT_PREFIX)) {
       return Optional.of(
           "source table "
               + table.getLabel()

@@ -86,6 +86,9 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
       FROM nested JOIN pg_type USING (oid)
       """;
 
+  /** Starts the content version of a table whose partitions or publications differ in columns. */
+  static final String COLUMN_CONFLICT_PREFIX = "conflict:";
+
   /** Starts the version of a type whose values print the names of objects. */
   static final String NAMES_PREFIX = "names:";
 
@@ -279,11 +282,10 @@ record SourceCatalog(SourceConnection connection, List<String> publicationNames)
                       row.getBoolean(6),
                       List.copyOf(heaps.get(oid)),
                       new PublishedTable.Versions(
-                          row.getString(8),
+                          (row.getBoolean(12) ? COLUMN_CONFLICT_PREFIX : "") + row.getString(8),
                           row.getString(9),
                           row.getString(10),
-                          row.getBoolean(11),
-                          row.getBoolean(12)));
+                          row.getBoolean(11)));
                 })
             .values(),
         PublishedTable::oid);
