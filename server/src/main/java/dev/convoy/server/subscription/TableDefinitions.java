@@ -280,11 +280,11 @@ record TableDefinitions(
               .filter(
                   old ->
                       old.enumDefinition() != null
-                          && (definition.equals(old.enumDefinition())
+                          && ((definition.equals(old.enumDefinition())
                                   && enums
                                       .findWrittenDefinition(definition)
                                       .orElse(definition)
-                                      .equals(definition)
+                                      .equals(definition))
                               || isStoredAsText(relationId, old)))
               .isEmpty()) {
         var _ = enums.writeEnum(definition);
