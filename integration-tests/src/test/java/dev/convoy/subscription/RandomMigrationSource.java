@@ -33,8 +33,8 @@ final class RandomMigrationSource {
       CREATE TABLE parts (LIKE a INCLUDING ALL) PARTITION BY RANGE (id);
       CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (20);
       CREATE TABLE high PARTITION OF parts FOR VALUES FROM (20) TO (40);
-      CREATE PUBLICATION $name FOR TABLE step, a, b, keyless, parts, filtered WHERE (%s)
-        WITH (publish_via_partition_root = %s)
+      CREATE PUBLICATION $name FOR TABLE step, a, b, keyless, parts, filtered WHERE ($filter)
+        WITH (publish_via_partition_root = $viaRoot)
       """;
 
   private static final List<String> TABLES = List.of("a", "b", "keyless", "parts", "filtered");
@@ -111,7 +111,11 @@ final class RandomMigrationSource {
     this.source = source;
     this.name = name;
     this.random = random;
-    source.execute(SETUP.formatted(ROW_FILTER, random.nextBoolean()).replace("$name", name));
+    source.execute(
+        SETUP
+            .replace("$filter", ROW_FILTER)
+            .replace("$viaRoot", "" + random.nextBoolean())
+            .replace("$name", name));
     for (String table : TABLES) {
       source.execute(
           "INSERT INTO " + table + " SELECT i, i, 0, 'a', 'x' FROM generate_series(1, 39, 7) i");

@@ -65,7 +65,7 @@ final class RandomSubscriptionTest {
       try (SnapshotRecorder recorder = new SnapshotRecorder(cluster, name, new Random(seed))) {
         convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
         for (int round = 0; round < ROUND_COUNT; round++) {
-          Phase phase = Phase.values()[round % Phase.values().length];
+          Phase phase = List.of(Phase.values()).get(round % Phase.values().length);
           runRound(phase, history, convoy, name, random);
           source.execute("SELECT pg_logical_emit_message(true, 'convoy', '')");
           SourceServer.assertSameRows(source, convoy, name, "TABLE " + name + ".step");

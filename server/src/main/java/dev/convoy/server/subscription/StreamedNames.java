@@ -23,15 +23,6 @@ final class StreamedNames {
           "regdictionary", new Catalog("pg_ts_dict", "dictnamespace"),
           "regcollation", new Catalog("pg_collation", "collnamespace"));
 
-  /** A row that is older than the slot's catalog_xmin was current in each streamed transaction. */
-  private static final String UNKNOWN_NAMES =
-      """
-      SELECT name FROM unnest(?::text[]) value, unnest(%s) name WHERE name !~ '^([0-9]+|-)$'
-      EXCEPT SELECT o.oid::%s::text FROM %s o JOIN pg_namespace n ON n.oid = o.%s, pg_replication_slots
-      WHERE slot_name = ? AND nspname !~ ?
-        AND age(o.xmin) NOT BETWEEN 0 AND age(catalog_xmin) AND age(n.xmin) NOT BETWEEN 0 AND age(catalog_xmin)
-      """;
-
   private record Column(long relationId, String typeName) {}
 
   private final SourceConnection connection;
@@ -60,17 +51,24 @@ final class StreamedNames {
     return relationId;
   }
 
+  /** A row that is older than the slot's catalog_xmin was current in each streamed transaction. */
   private boolean hasUnknownName(Column column) {
     String elementType = column.typeName().replace("[]", "");
     Catalog catalog = CATALOGS_BY_TYPE.get(elementType);
     return catalog == null
         || !connection
             .queryTexts(
-                UNKNOWN_NAMES.formatted(
-                    elementType.equals(column.typeName()) ? "ARRAY[value]" : "value::text[]",
-                    elementType,
-                    catalog.tableName(),
-                    catalog.schemaColumnName()),
+                """
+      SELECT name FROM unnest(?::text[]) value, unnest(%s) name WHERE name !~ '^([0-9]+|-)$'
+      EXCEPT SELECT o.oid::%s::text FROM %s o JOIN pg_namespace n ON n.oid = o.%s, pg_replication_slots
+      WHERE slot_name = ? AND nspname !~ ?
+        AND age(o.xmin) NOT BETWEEN 0 AND age(catalog_xmin) AND age(n.xmin) NOT BETWEEN 0 AND age(catalog_xmin)
+      """
+                    .formatted(
+                        elementType.equals(column.typeName()) ? "ARRAY[value]" : "value::text[]",
+                        elementType,
+                        catalog.tableName(),
+                        catalog.schemaColumnName()),
                 values.get(column).toArray(String[]::new),
                 slotName,
                 "^" + TemporaryNames.SCHEMA_PATTERN)
