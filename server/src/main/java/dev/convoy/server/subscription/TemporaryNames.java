@@ -1,9 +1,8 @@
 package dev.convoy.server.subscription;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import dev.convoy.cluster.schema.PublishedTable;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -36,9 +35,9 @@ final class TemporaryNames {
             .filter(TemporaryNames::hasVersion)
             .map(PublishedTable::oid)
             .collect(Collectors.toSet());
-    return ImmutableMap.copyOf(
-        Maps.transformEntries(
-            tables, (oid, table) -> oids.contains(oid) ? addVersion(table, connection) : table));
+    Map<Long, PublishedTable> result = new LinkedHashMap<>(tables);
+    result.replaceAll((oid, table) -> oids.contains(oid) ? addVersion(table, connection) : table);
+    return result;
   }
 
   /** Returns the version, or an empty text unless one of {@code stored} has one. */
