@@ -12,4 +12,4 @@ An independent tester (a model) ran 61 queries on a three-node cluster of `8e48a
 ## Not changed
 
 - The OIDs of roles, constraints and system relations change once. So does that of a relation whose hash is adjacent to another's, since their row types would share an OID.
-- A stored view follows PostgreSQL's type rules, so `coalesce(current_user, note)` is a `name` and cuts `note` to 63 bytes. Keeping the old result needs a second set of type rules.
+- A stored view follows PostgreSQL's type rules, so `coalesce(current_user, note)` is a `name` and cuts `note` to 63 bytes. [N14](../../fixes/catalog/view_types_after_upgrade_N14.md) has since changed that.

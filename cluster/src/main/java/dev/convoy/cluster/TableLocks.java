@@ -57,8 +57,8 @@ public interface TableLocks {
   void requireHeldLocks();
 
   /**
-   * Returns whether this transaction has altered {@code sequence}, which still has its committed
-   * counter.
+   * Returns whether this transaction has locked {@code sequence} exclusively, which still has its
+   * committed counter.
    */
   boolean sharesCommittedCounter(RelationDescriptor.Sequence sequence);
 

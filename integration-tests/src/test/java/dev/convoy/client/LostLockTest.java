@@ -64,11 +64,11 @@ final class LostLockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ROLLBACK, 5", "COMMIT, 3"})
-  void endsSetvalAfterAlterSequenceWithItsTransaction(String end, String expected)
+  @CsvSource({"MINVALUE 0, ROLLBACK, 5", "MINVALUE 0, COMMIT, 3", "INCREMENT BY 1, ROLLBACK, 5"})
+  void endsSetvalAfterAlterSequenceWithItsTransaction(String option, String end, String expected)
       throws SQLException {
-    migrator.execute("SELECT setval('numbers', 3)");
-    migrator.execute("BEGIN; ALTER SEQUENCE numbers MINVALUE 0");
+    migrator.execute("ALTER SEQUENCE numbers MINVALUE -1; SELECT setval('numbers', 3)");
+    migrator.execute("BEGIN; ALTER SEQUENCE numbers " + option);
     assertThat(
             migrator.queryRows(
                 "SELECT nextval('numbers'), setval('numbers', 0), nextval('numbers')"))

@@ -7,6 +7,7 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,9 +16,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /**
  * Runs each kind of DDL, in a random order and at both isolation levels, below one definition of
@@ -47,7 +51,16 @@ final class RandomDefinitionTest {
       CREATE VIEW crossed.cheapest AS SELECT id, {parts}.{cost}({price}) FROM crossed.{lanes} ORDER BY {cost} LIMIT 1;
       CREATE VIEW crossed.documents AS SELECT to_jsonb(l), length('abc'::varchar) FROM crossed.{lanes} l WHERE status = '{open}';
       CREATE MATERIALIZED VIEW crossed.labels AS SELECT {status}::text FROM (SELECT '{open}'::{parts}.{status}) q;
-      CREATE FUNCTION crossed.sum_prices() RETURNS bigint RETURN (SELECT sum({price}) FROM crossed.{lanes} WHERE status = '{open}')""";
+      CREATE FUNCTION crossed.sum_prices() RETURNS bigint RETURN (SELECT sum({price}) FROM crossed.{lanes} WHERE status = '{open}');
+      CREATE FUNCTION {parts}.{ceiling}(n integer DEFAULT {parts}.{cost}(50), s {parts}.{status} DEFAULT '{open}') RETURNS integer IMMUTABLE RETURN n;
+      CREATE DOMAIN crossed.share AS integer CHECK (VALUE <= {parts}.{ceiling}());
+      CREATE TABLE crossed.quotes (id integer, part crossed.share DEFAULT {parts}.{ceiling}(), spare integer, status {parts}.{status} DEFAULT '{open}',
+        rate integer DEFAULT 1 CHECK (rate < {parts}.{cost}(0)), type_name text DEFAULT CAST('{parts}.{amount}' AS regtype));
+      CREATE UNIQUE INDEX ON crossed.quotes (id) WHERE status = '{open}';
+      CREATE FUNCTION crossed.count_quotes() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM crossed.quotes';
+      CREATE VIEW crossed.names AS SELECT regtype '{parts}.{status}[]'::text AS type_name, '{parts}'::regnamespace::text AS schema_name,
+        '{parts}.{cost}(integer)'::regprocedure::text AS function_name, 'crossed.{lanes}'::regclass::text AS table_name;
+      CREATE VIEW crossed.base AS SELECT 1 AS level; CREATE VIEW crossed.top AS SELECT level + {parts}.{ceiling}() AS level FROM crossed.base""";
 
   /** {@code {new}} is the next name of the placeholder that precedes the colon. */
   private static final List<String> CHANGES =
@@ -58,7 +71,21 @@ final class RandomDefinitionTest {
           "label: ALTER TYPE {parts}.{status} ADD VALUE '{new}' BEFORE 'closed'",
           "numbers: ALTER SEQUENCE {parts}.{numbers} RENAME TO {new}; CREATE SEQUENCE {parts}.{numbers} START 500",
           "amount: ALTER DOMAIN {parts}.{amount} RENAME TO {new}",
-          "cost: ALTER FUNCTION {parts}.{cost} RENAME TO {new}",
+          "cost: ALTER FUNCTION {parts}.{cost}(integer) RENAME TO {new}",
+          "ceiling: ALTER FUNCTION {parts}.{ceiling} RENAME TO {new}; CREATE FUNCTION {parts}.{ceiling}() RETURNS integer RETURN 0",
+          ": CREATE FUNCTION {parts}.{cost}(n bigint) RETURNS integer RETURN -1",
+          ": CREATE FUNCTION {parts}.{cost}(n text) RETURNS integer RETURN -1; DROP FUNCTION {parts}.{cost}(text)",
+          ": CREATE OR REPLACE FUNCTION {parts}.{cost}(n integer) RETURNS integer IMMUTABLE RETURN 100 - n + n % 2",
+          ": CREATE OR REPLACE VIEW crossed.base AS SELECT 2 AS level, 3 AS depth",
+          ": ALTER FUNCTION {parts}.{cost}(integer) SET SCHEMA crossed; ALTER FUNCTION crossed.{cost}(integer) SET SCHEMA {parts}",
+          ": ALTER TYPE {parts}.{status} SET SCHEMA crossed; ALTER TYPE crossed.{status} SET SCHEMA {parts}",
+          ": ALTER DOMAIN {parts}.{amount} ADD CHECK (VALUE < {parts}.{ceiling}())",
+          ": ALTER POLICY own_rows ON crossed.orders USING (id <= {parts}.{cost}(90) AND status = '{open}')",
+          ": ALTER TABLE crossed.quotes DROP spare",
+          ": ALTER TABLE crossed.quotes ALTER rate TYPE smallint",
+          ": DROP FUNCTION {parts}.{cost}(integer)",
+          ": DROP DOMAIN {parts}.{amount}",
+          ": DROP VIEW crossed.base",
           "lanes: ALTER TABLE crossed.{lanes} RENAME TO {new}; CREATE TABLE crossed.{lanes} (id integer)",
           "price: ALTER TABLE crossed.{lanes} RENAME {price} TO {new}",
           "miles: ALTER TABLE crossed.{lanes} ADD {new} integer DEFAULT {parts}.{cost}(5)",
@@ -73,6 +100,30 @@ final class RandomDefinitionTest {
           ": DROP TYPE {parts}.{status}",
           ": DROP TABLE crossed.{lanes}");
 
+  /** Each of these is rolled back, once the answers are compared. */
+  private static final List<String> CASCADES =
+      List.of(
+          "DROP FUNCTION {parts}.{cost}(integer) CASCADE",
+          "DROP FUNCTION {parts}.{ceiling} CASCADE",
+          "DROP TYPE {parts}.{status} CASCADE",
+          "DROP DOMAIN {parts}.{amount} CASCADE",
+          "DROP SEQUENCE {parts}.{numbers} CASCADE",
+          "DROP TABLE crossed.{lanes} CASCADE",
+          "DROP VIEW crossed.base CASCADE",
+          "DROP SCHEMA {parts} CASCADE");
+
+  private static final List<String> ISOLATION_LEVELS = List.of("READ COMMITTED", "REPEATABLE READ");
+
+  /** {@code %d} is a new id. All but the first three violate a rule. */
+  private static final List<String> WRITES =
+      List.of(
+          "INSERT INTO crossed.orders (id) VALUES (%d)",
+          "INSERT INTO crossed.quotes (id) VALUES (%d)",
+          "REFRESH MATERIALIZED VIEW crossed.labels",
+          "INSERT INTO crossed.quotes (id) VALUES (%d)",
+          "INSERT INTO crossed.quotes (id, part) VALUES (-%d, 90)",
+          "INSERT INTO crossed.quotes (id, rate) VALUES (-%d, 100)");
+
   private static final List<String> QUERIES =
       List.of(
           "SELECT id, status, weight, code, city, fee, next_number = same_number FROM crossed.orders",
@@ -82,10 +133,26 @@ final class RandomDefinitionTest {
           "TABLE crossed.cheapest",
           "TABLE crossed.documents",
           "TABLE crossed.labels",
-          "SELECT crossed.sum_prices()");
+          "SELECT crossed.sum_prices()",
+          "TABLE crossed.quotes",
+          "SELECT crossed.count_quotes()",
+          "TABLE crossed.names",
+          "TABLE crossed.top",
+          "SET ROLE crossed_reader; SELECT id FROM crossed.orders");
+
+  private static final List<String> SETTINGS =
+      Stream.of("on", "off")
+          .flatMap(
+              cache ->
+                  Stream.of("on", "off")
+                      .map(
+                          indexes ->
+                              "SET convoy.enable_cache = %s; SET convoy.enable_indexes = %s"
+                                  .formatted(cache, indexes)))
+          .toList();
 
   private final Map<String, String> names = new HashMap<>();
-  private int nextOrderId;
+  private int nextId;
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("random.firstSeed", 1);
@@ -107,23 +174,23 @@ final class RandomDefinitionTest {
       for (String change : changes) {
         String placeholder = change.substring(0, change.indexOf(':'));
         names.put("new", placeholder + "_renamed");
-        String sql =
-            "BEGIN ISOLATION LEVEL %s; SELECT 1; %s"
-                .formatted(
-                    (seed + CHANGES.indexOf(change)) % 2 == 0
-                        ? "READ COMMITTED"
-                        : "REPEATABLE READ",
-                    replaceNames(change.substring(placeholder.length() + 1)));
-        assertThat(runChange(convoy, sql)).as(sql).isEqualTo(runChange(reference, sql));
+        String sql = replaceNames(change.substring(placeholder.length() + 1));
+        // Two consecutive seeds run each change at both levels.
+        String level = ISOLATION_LEVELS.get((int) (seed + CHANGES.indexOf(change)) % 2);
+        runChange(level, sql, convoy, reference);
+        convoy.execute("COMMIT");
+        reference.execute("COMMIT");
         names.put(placeholder, placeholder + "_renamed");
         compareAnswers(convoy, reference, sql);
       }
+      compareCascades(convoy, reference, ISOLATION_LEVELS.get((int) seed % 2));
       TransferCommands.runCommand(cluster, "backup", "--directory=" + directory).getCheckedOutput();
       TransferCommands.clearCluster(convoy);
       convoy.execute("DROP FUNCTION public.length");
       TransferCommands.runCommand(cluster, "restore", "--directory=" + directory)
           .getCheckedOutput();
       compareAnswers(convoy, reference, "the restore");
+      compareCascades(convoy, reference, ISOLATION_LEVELS.get((int) (seed + 1) % 2));
     }
   }
 
@@ -133,43 +200,69 @@ final class RandomDefinitionTest {
         .replaceAll(match -> names.getOrDefault(match.group(1), match.group(1)));
   }
 
-  /** Returns the SQLSTATE. */
-  private static String runChange(SqlClient client, String sql) throws SQLException {
-    try {
-      client.execute(sql + "; COMMIT");
-      return "00000";
-    } catch (SQLException failure) {
-      client.execute("ROLLBACK");
-      return failure.getSQLState();
+  /** Leaves the transactions open. */
+  private void runChange(String level, String sql, SqlClient convoy, SqlClient reference)
+      throws SQLException {
+    for (SqlClient client : List.of(convoy, reference)) {
+      client.execute("BEGIN ISOLATION LEVEL " + level + "; SELECT 1");
+    }
+    assertThat(runStatement(convoy, sql)).as(sql).isEqualTo(runStatement(reference, sql));
+  }
+
+  private void compareCascades(SqlClient convoy, SqlClient reference, String level)
+      throws SQLException {
+    for (String cascade : CASCADES) {
+      runChange(level, replaceNames(cascade), convoy, reference);
+      compareAnswers(convoy, reference, cascade);
+      convoy.execute("ROLLBACK");
+      reference.execute("ROLLBACK");
     }
   }
 
   private void compareAnswers(SqlClient convoy, SqlClient reference, String step)
       throws SQLException {
-    String writes =
-        "INSERT INTO crossed.orders (id) VALUES ("
-            + ++nextOrderId
-            + "); REFRESH MATERIALIZED VIEW crossed.labels";
-    convoy.execute(writes);
-    reference.execute(writes);
-    List<List<String>> expected = readAnswers(reference);
-    for (String setting : List.of("on", "off")) {
-      convoy.execute(
-          "SET convoy.enable_cache = %1$s; SET convoy.enable_indexes = %1$s".formatted(setting));
-      assertThat(readAnswers(convoy))
-          .as("after %s, with the cache and indexes %s", step, setting)
-          .isEqualTo(expected);
+    nextId++;
+    for (String write : WRITES) {
+      String sql = write.replace("%d", Integer.toString(nextId));
+      assertThat(runStatement(convoy, sql))
+          .as("%s after %s", sql, step)
+          .isEqualTo(runStatement(reference, sql));
+    }
+    for (String query : QUERIES) {
+      String sql = replaceNames(query);
+      List<String> expected = runStatement(reference, sql);
+      for (String settings : SETTINGS) {
+        convoy.execute(settings);
+        assertThat(runStatement(convoy, sql))
+            .as("%s after %s; %s", sql, step, settings)
+            .isEqualTo(expected);
+      }
     }
   }
 
-  private List<List<String>> readAnswers(SqlClient client) throws SQLException {
-    List<List<String>> answers = new ArrayList<>();
-    for (String query : QUERIES) {
-      answers.add(client.queryRows(replaceNames(query)).stream().sorted().toList());
+  /** Returns the sorted rows or the SQLSTATE. A failure leaves an open transaction usable. */
+  private static List<String> runStatement(SqlClient client, String sql) throws SQLException {
+    boolean isInTransaction =
+        client.connection().unwrap(BaseConnection.class).getTransactionState()
+            != TransactionState.IDLE;
+    try (Statement statement = client.connection().createStatement()) {
+      if (isInTransaction) {
+        statement.execute("SAVEPOINT before_statement");
+      }
+      boolean hasRows = statement.execute(sql);
+      while (!hasRows && statement.getUpdateCount() >= 0) {
+        hasRows = statement.getMoreResults();
+      }
+      return hasRows
+          ? SqlClient.readRows(statement.getResultSet()).stream().sorted().toList()
+          : List.of();
+    } catch (SQLException failure) {
+      if (isInTransaction) {
+        client.execute("ROLLBACK TO before_statement");
+      }
+      return List.of("error " + failure.getSQLState());
+    } finally {
+      client.execute("RESET ROLE");
     }
-    client.execute("SET ROLE crossed_reader");
-    answers.add(client.queryRows("SELECT id FROM crossed.orders ORDER BY id"));
-    client.execute("RESET ROLE");
-    return answers;
   }
 }

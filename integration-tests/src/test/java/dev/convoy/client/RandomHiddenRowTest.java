@@ -54,6 +54,8 @@ final class RandomHiddenRowTest {
           "SELECT <a> FROM notes a WHERE a.id = ?",
           "SELECT a.id FROM notes a WHERE a.id = ? AND <a> > 0",
           "SELECT a.id FROM notes a WHERE a.region = ? % 4 AND <a> > 0",
+          "SELECT a.id, (SELECT sum(<b>) FROM notes b WHERE b.region = a.region) FROM notes a WHERE a.id = ?",
+          "SELECT <a>, <b> FROM notes a JOIN barrier_notes b ON b.id = a.id + 2 WHERE a.id = ?",
           "SELECT a.region, sum(<a>) FROM notes a GROUP BY 1",
           "SELECT a.id FROM notes a ORDER BY <a>, a.id LIMIT 3",
           "SELECT a.id, b.id FROM notes a JOIN notes b ON <a> = b.id WHERE <b> > 0",
@@ -111,6 +113,7 @@ final class RandomHiddenRowTest {
     administrator.execute("ANALYZE");
     reader = cluster.connectAs(1, "reader");
     reader.execute("SET app.tenant = 1; SET convoy.verify_plans = on");
+    administrator.execute("SET app.tenant = 1; SET convoy.verify_plans = on");
   }
 
   @AfterAll
@@ -147,11 +150,19 @@ final class RandomHiddenRowTest {
               : "SELECT pg_cancel_backend(-1), * FROM (%s) result".formatted(query);
       String strategy = selectItem(STRATEGIES, random);
       reader.execute("SET convoy.subquery_strategy = " + strategy);
-      // Later executions reuse the plan of the first.
-      for (int key : template.contains("?") ? List.of(1, 2, 3, 4) : List.of(0)) {
-        assertThat(queryOutcome(SCHEMAS.getLast(), sql, key))
+      // Only a query without a side effect reuses a whole plan, from its second execution on.
+      boolean isReusable = sql.equals(query);
+      if (isReusable) {
+        // The node must not give the reader this plan, which has no policy.
+        administrator.execute("SET convoy.subquery_strategy = " + strategy);
+        for (int key : List.of(1, 2)) {
+          var _ = queryOutcome(administrator, SCHEMAS.getLast(), sql, key);
+        }
+      }
+      for (int key : isReusable || template.contains("?") ? List.of(1, 2, 3, 4) : List.of(0)) {
+        assertThat(queryOutcome(reader, SCHEMAS.getLast(), sql, key))
             .as("policy %s, strategy %s, key %d: %s", policy, strategy, key, sql)
-            .isEqualTo(queryOutcome(SCHEMAS.getFirst(), sql, key))
+            .isEqualTo(queryOutcome(reader, SCHEMAS.getFirst(), sql, key))
             .noneMatch(row -> row.startsWith("error"));
       }
     }
@@ -161,9 +172,10 @@ final class RandomHiddenRowTest {
     return items.get(random.nextInt(items.size()));
   }
 
-  private static List<String> queryOutcome(String schema, String sql, int key) throws SQLException {
-    reader.execute("SET search_path = " + schema);
-    try (PreparedStatement statement = reader.connection().prepareStatement(sql)) {
+  private static List<String> queryOutcome(SqlClient client, String schema, String sql, int key)
+      throws SQLException {
+    client.execute("SET search_path = " + schema);
+    try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
       if (sql.contains("?")) {
         statement.setInt(1, key);
       }

@@ -268,13 +268,13 @@ final class SessionPrivilegeTest {
   }
 
   @Test
-  void refusesADefaultThatWouldCaptureStoredCalls() throws SQLException {
+  void keepsStoredCallsWhenAnOverloadGetsADefault() throws SQLException {
     String define = "CREATE OR REPLACE FUNCTION score(%s) RETURNS integer LANGUAGE sql RETURN %d";
     clerk.execute(define.formatted("a integer, b integer", 2));
     clerk.execute(define.formatted("a text, b integer", 3));
     administrator.execute(define.formatted("a integer", 1));
     administrator.execute("CREATE VIEW scores AS SELECT score(5)");
-    clerk.assertFails("0A000", define.formatted("a integer, b integer DEFAULT 0", 2));
+    clerk.execute(define.formatted("a integer, b integer DEFAULT 0", 2));
     clerk.execute(define.formatted("a text, b integer DEFAULT 0", 3));
     assertThat(administrator.queryValue("TABLE scores")).isEqualTo("1");
   }

@@ -51,6 +51,7 @@ final class StoredTextTest {
       SELECT status::text FROM (SELECT 'open'::status) q | booked
       SELECT "?column?"::text FROM (SELECT 'open' UNION SELECT 'open'::status) q | booked
       SELECT /* a /* b */ it's */ 'open'::status::text | booked
+      SELECT concat(a, b, enum_first(a), enum_first(b[1])) FROM jsonb_to_record('{}') AS item(a status, b status[]) | bookedbooked
       """)
   void keepsTheNamesThatCallsAndCastsImply(String query, String expected) throws SQLException {
     client.execute(
@@ -87,6 +88,145 @@ final class StoredTextTest {
         "CREATE VIEW type_names AS SELECT'status'::regtype::text AS first, 'price'::regtype, 'int4'::regtype AS last");
     client.execute("ALTER TYPE status RENAME TO phase; ALTER DOMAIN price RENAME TO amount");
     assertThat(client.queryRows("TABLE type_names")).containsExactly("phase|amount|integer");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      CAST('status' AS regtype) | phase
+      regtype'texts.status' | phase
+      'status[]'::regtype | phase[]
+      '{status,int4,NULL}'::regtype[] | {phase,integer,NULL}
+      pg_typeof('open'::status) = 'status' | true
+      pg_typeof('open'::status) IN ('status', 'int4') | true
+      pg_typeof('open'::status) = ANY ('{status}') | true
+      'rate'::regproc::oid = (SELECT max(oid) FROM pg_proc WHERE prosrc LIKE '%77') | true
+      'rate(status)'::regprocedure | net_rate(phase)
+      'text_parts'::regnamespace | text_items
+      """)
+  void followsTheObjectOfAnOidLiteral(String value, String expected) throws SQLException {
+    client.execute(
+        "CREATE SCHEMA text_parts; CREATE FUNCTION rate(status) RETURNS integer RETURN 77");
+    String query = "SELECT (" + value + ")::text";
+    client.execute("CREATE VIEW answer AS " + query);
+    client.execute("CREATE FUNCTION get_answer() RETURNS text RETURN (" + query + ")");
+    client.execute(
+        """
+        ALTER SCHEMA text_parts RENAME TO text_items; ALTER FUNCTION rate RENAME TO net_rate;
+        ALTER TYPE status RENAME TO phase; CREATE TYPE status AS ENUM ();
+        CREATE FUNCTION net_rate() RETURNS integer RETURN 0""");
+    try {
+      String printed = client.queryValue("SELECT pg_get_viewdef('answer'::regclass)");
+      for (String check : List.of("TABLE answer", "SELECT get_answer()", printed)) {
+        assertThat(client.queryValue(check)).as(check).isEqualTo(expected);
+      }
+      client.execute("DROP TYPE phase CASCADE; DROP SCHEMA text_items CASCADE");
+      client.assertFails("42P01", "TABLE answer");
+      client.assertFails("42883", "SELECT get_answer()");
+    } finally {
+      client.execute("DROP SCHEMA IF EXISTS text_items");
+    }
+  }
+
+  @Test
+  void rejectsAnArgumentThatIsTooLongForTheDomainOfAStoredCall() throws SQLException {
+    client.execute(
+        """
+        CREATE DOMAIN code AS varchar(1); CREATE FUNCTION format_code(value code) RETURNS text RETURN value;
+        CREATE VIEW codes AS SELECT format_code(cost::text) FROM lanes;
+        CREATE TABLE carriers (name text CHECK (format_code(name) = 'a'));
+        CREATE FUNCTION format_code(value text) RETURNS text RETURN 'a'""");
+    client.assertFails("22001", "TABLE codes");
+    client.assertFails("22001", "INSERT INTO carriers VALUES ('ab')");
+  }
+
+  @Test
+  void returnsTheCurrentColumnsOfATable() throws SQLException {
+    String create =
+        "CREATE OR REPLACE FUNCTION list_lanes() RETURNS SETOF lanes STABLE LANGUAGE sql AS 'SELECT * FROM lanes WHERE id = 1'";
+    client.execute(create);
+    String printed =
+        client.queryValue(
+            "SELECT definition FROM convoy.definitions WHERE name LIKE '%list_lanes%'");
+    client.execute(
+        """
+        ALTER TABLE lanes ADD miles integer DEFAULT 7; ALTER TABLE lanes DROP cost;
+        ALTER TABLE lanes ADD cost numeric DEFAULT 1.5""");
+    for (String sql : List.of("SELECT 1", create, "DROP FUNCTION list_lanes; " + printed)) {
+      client.execute(sql);
+      assertThat(client.queryValue("SELECT cost, miles FROM list_lanes()"))
+          .as(sql)
+          .isEqualTo("1.5|7");
+    }
+  }
+
+  @Test
+  void searchesTheSchemaOfTheCallerForUser() throws SQLException {
+    client.execute(
+        """
+        CREATE FUNCTION get_cost(lane integer) RETURNS integer STABLE SET search_path = "$user", texts
+          LANGUAGE sql AS 'SELECT cost FROM lanes WHERE id = lane';
+        CREATE ROLE text_reader; GRANT USAGE ON SCHEMA texts TO text_reader; CREATE SCHEMA AUTHORIZATION text_reader;
+        SET ROLE text_reader; CREATE TABLE text_reader.lanes AS SELECT 1 AS id, 3 AS cost; RESET ROLE;
+        PREPARE read_cost (integer) AS SELECT get_cost($1)""");
+    try {
+      for (int round = 0; round < 3; round++) {
+        assertThat(client.queryValue("EXECUTE read_cost(1)")).isEqualTo("10");
+        client.execute("SET ROLE text_reader");
+        assertThat(client.queryValue("EXECUTE read_cost(1)")).isEqualTo("3");
+        client.execute("RESET ROLE");
+      }
+    } finally {
+      client.execute("RESET ROLE; DROP OWNED BY text_reader CASCADE");
+    }
+  }
+
+  @Test
+  void tellsTheOverloadsOfEachKindOfDefinitionApart() throws SQLException {
+    client.execute(
+        """
+        CREATE FUNCTION score(a integer, b integer) RETURNS text RETURN 'two';
+        CREATE FUNCTION score(a text) RETURNS integer RETURN 3; CREATE FUNCTION score(a date) RETURNS integer RETURN 4;
+        CREATE FUNCTION score(a integer) RETURNS integer RETURN 1;
+        CREATE FUNCTION list_ids() RETURNS SETOF integer RETURN 5;
+        CREATE FUNCTION get_first_id() RETURNS integer RETURN list_ids();
+        CREATE TABLE marks (a integer DEFAULT score(0) CHECK (a = score(0)), b integer DEFAULT score('x'::text));
+        CREATE VIEW scores AS SELECT score(0), list_ids, get_first_id() FROM list_ids();
+        DROP FUNCTION score(date); ALTER FUNCTION list_ids RENAME TO list_keys;
+        CREATE OR REPLACE FUNCTION score(a integer, b integer DEFAULT 0) RETURNS text RETURN 'two';
+        CREATE TABLE copies (LIKE marks INCLUDING ALL)""");
+    assertThat(
+            client.queryValue(
+                "SELECT data_type FROM information_schema.columns WHERE table_name = 'scores' AND column_name = 'score'"))
+        .isEqualTo("integer");
+    client.execute("ALTER FUNCTION score(text) RENAME TO rate");
+    assertThat(client.queryValue("INSERT INTO copies DEFAULT VALUES RETURNING *")).isEqualTo("1|3");
+    client.execute("ALTER FUNCTION rate RENAME TO score; DROP FUNCTION score(text) CASCADE");
+    assertThat(client.queryValue("INSERT INTO marks DEFAULT VALUES RETURNING *"))
+        .isEqualTo("1|null");
+    assertThat(client.queryValue("TABLE scores")).isEqualTo("1|5|5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      SELECT CASE WHEN id = 1 THEN 'table' ELSE 'r'::"char" END FROM lanes WHERE id = 1; 5; 1
+      SELECT current_user WHERE false UNION SELECT repeat('x', 70) UNION SELECT repeat('x', 70)::varchar; 70; 63
+      SELECT (ARRAY[current_user, repeat('x', 70)])[2]; 70; 63
+      SELECT greatest(current_user, repeat('x', 70)); 70; 63
+      """)
+  void mergesNamesAsTextOnlyWithTheViewOption(String query, String withOption, String withoutOption)
+      throws SQLException {
+    client.execute("CREATE VIEW old_names (label) WITH (names_as_text) AS " + query);
+    client.execute("CREATE VIEW new_names (label) AS " + query);
+    assertThat(client.queryValue("SELECT length(label) FROM old_names")).isEqualTo(withOption);
+    assertThat(client.queryValue("SELECT length(label) FROM new_names")).isEqualTo(withoutOption);
   }
 
   @Test

@@ -7,6 +7,8 @@ import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.PolicyProvider;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.optimizer.rewrite.UnreadErrors;
 import dev.convoy.parser.SqlParser;
@@ -85,6 +87,9 @@ final class RepeatableQueryTest {
             EvaluationContext.DEFAULT,
             SqlFunctionProvider.NONE);
     Statement statement = SqlParser.parseStatements(sql).getFirst().statement();
-    return ((BoundQuery) binder.bind((Statement.Bindable) statement, List.of())).plan();
+    return ((BoundQuery)
+            binder.bind(
+                (Statement.Bindable) statement, List.of(), ReadListener.NONE, PolicyProvider.NONE))
+        .plan();
   }
 }

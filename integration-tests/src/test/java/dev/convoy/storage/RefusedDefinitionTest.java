@@ -10,6 +10,8 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.IndexBinder;
+import dev.convoy.optimizer.binder.PolicyProvider;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
@@ -108,6 +110,7 @@ final class RefusedDefinitionTest {
         .bind(
             (Statement.Bindable) SqlParser.parseStatements(sql).getFirst().statement(),
             List.of(),
-            (_, _, _) -> {});
+            ReadListener.NONE,
+            PolicyProvider.NONE);
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.PolicyProvider;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.parser.SqlParser;
@@ -110,7 +112,8 @@ class PlanningLimitsTest {
         (Statement.Bindable) SqlParser.parseStatements(sql).getFirst().statement();
     Binder binder =
         new Binder(planner.catalog(), EvaluationContext.DEFAULT, SqlFunctionProvider.NONE);
-    BoundQuery query = (BoundQuery) binder.bind(statement, List.of());
+    BoundQuery query =
+        (BoundQuery) binder.bind(statement, List.of(), ReadListener.NONE, PolicyProvider.NONE);
     Supplier<Optimizer> rewrite =
         () ->
             new Optimizer(
@@ -127,7 +130,7 @@ class PlanningLimitsTest {
     for (Supplier<?> phase :
         List.<Supplier<?>>of(
             () -> SqlParser.parseStatements(sql),
-            () -> binder.bind(statement, List.of()),
+            () -> binder.bind(statement, List.of(), ReadListener.NONE, PolicyProvider.NONE),
             rewrite,
             rewrite.get()::findPlan)) {
       assertThatThrownBy(() -> Cancellation.callWithCheck(check, phase)).isSameAs(reason);

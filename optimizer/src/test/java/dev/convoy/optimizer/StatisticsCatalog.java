@@ -2,6 +2,8 @@ package dev.convoy.optimizer;
 
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.PolicyProvider;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
@@ -115,7 +117,10 @@ public final class StatisticsCatalog implements Catalog {
   public BoundStatement bindStatement(String sql) {
     return new Binder(this, EvaluationContext.DEFAULT, SqlFunctionProvider.NONE)
         .bind(
-            (Statement.Bindable) SqlParser.parseStatements(sql).getFirst().statement(), List.of());
+            (Statement.Bindable) SqlParser.parseStatements(sql).getFirst().statement(),
+            List.of(),
+            ReadListener.NONE,
+            PolicyProvider.NONE);
   }
 
   /**

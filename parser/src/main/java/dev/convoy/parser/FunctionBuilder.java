@@ -36,6 +36,7 @@ final class FunctionBuilder {
     String fallbackSearchPath = null;
     boolean hasFixedCollation = false;
     boolean returnsRow = false;
+    String resultTable = null;
     for (PostgresParser.FunctionOptionContext option : context.functionOption()) {
       String words = Lexemes.getKeywords(option);
       if (option.AS() != null && querySql == null) {
@@ -56,6 +57,8 @@ final class FunctionBuilder {
       } else if (isSetting(option, Statement.CreateFunction.ROW_RESULT_SETTING)
           && "on".equals(getSettingValue(option))) {
         returnsRow = true;
+      } else if (isSetting(option, Statement.CreateFunction.RESULT_TABLE_SETTING)) {
+        resultTable = getSettingValue(option);
       } else if (!IGNORED_OPTION.matcher(words).matches()) {
         throw SqlException.createUnsupported(
             "CREATE FUNCTION with " + Lexemes.getSourceText(option));
@@ -85,7 +88,8 @@ final class FunctionBuilder {
         searchPath,
         fallbackSearchPath,
         hasFixedCollation,
-        returnsRow);
+        returnsRow,
+        resultTable);
   }
 
   private static boolean isSetting(PostgresParser.FunctionOptionContext option, String name) {

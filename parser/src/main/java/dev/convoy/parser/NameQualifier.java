@@ -7,9 +7,12 @@ import dev.convoy.types.SqlException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -20,6 +23,12 @@ import org.antlr.v4.runtime.Token;
  */
 public final class NameQualifier {
   private final Map<TypeName, String> typeNames = new HashMap<>();
+
+  /** The spellings for a column definition list, in which no key word or :: precedes a type. */
+  private final Map<TypeName, String> columnTypeNames = new HashMap<>();
+
+  /** The offsets of the literals that an expression will replace. */
+  private final Set<Integer> replacedOffsets = new HashSet<>();
 
   /** Equal calls can denote different functions, which their offsets distinguish. */
   private final Map<Term.FunctionCall, Map<Integer, CallTarget>> callTargets = new HashMap<>();
@@ -41,8 +50,14 @@ public final class NameQualifier {
     }
   }
 
-  public void addType(TypeName type, String sql) {
+  public void addType(TypeName type, String sql, String columnSql) {
     typeNames.put(type, sql);
+    columnTypeNames.put(type, columnSql);
+  }
+
+  /** Makes {@code type 'text'} a cast, so that an expression can replace {@code literal}. */
+  public void addReplacedLiteral(Term.StringLiteral literal) {
+    replacedOffsets.add(literal.start());
   }
 
   public void addCall(Term.FunctionCall call, CallTarget target) {
@@ -70,7 +85,7 @@ public final class NameQualifier {
    * name. Of two insertions at one index, the later one precedes the other in the text.
    */
   public List<Edit> listEdits(String sql) {
-    if (typeNames.isEmpty() && callTargets.isEmpty()) {
+    if (typeNames.isEmpty() && callTargets.isEmpty() && replacedOffsets.isEmpty()) {
       return List.of();
     }
     ParserRuleContext tree = parseTree(sql);
@@ -91,12 +106,18 @@ public final class NameQualifier {
                   new Edit(cast.valueExpression().getStop().getStopIndex() + 1, end, "::" + text);
               case PostgresParser.CastCallContext cast ->
                   new Edit(cast.AS().getSymbol().getStartIndex(), end, "AS " + text);
+              case PostgresParser.RecordColumnsContext _ ->
+                  Edit.of(
+                      type, Objects.requireNonNull(columnTypeNames.get(Lexemes.getTypeName(type))));
               default -> Edit.of(type, text);
             });
       }
     }
     for (var literal : QueryScopes.findNodes(tree, PostgresParser.TypedLiteralContext.class)) {
       String text = typeNames.get(Lexemes.getTypeName(literal.literalType()));
+      if (text == null && replacedOffsets.contains(literal.string().getStart().getStartIndex())) {
+        text = literal.literalType().getText();
+      }
       int end = literal.getStop().getStopIndex() + 1;
       if (text != null) {
         Collections.addAll(

@@ -14,6 +14,7 @@ import dev.convoy.server.protocol.SqlListener;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.security.Credentials;
 import dev.convoy.server.session.InternalSession;
+import dev.convoy.server.session.UpgradeFinalizer;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.subscription.SubscriptionService;
 import dev.convoy.server.system.SystemActions;
@@ -82,7 +83,9 @@ public final class Node implements AutoCloseable {
     subscriptions =
         new SubscriptionService(
             services, transport, (role, name) -> new InternalSession(services, role, name));
-    NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
+    NodeActions.installHandler(
+        new SystemActions(
+            cluster, services.sessions(), new UpgradeFinalizer(services)::finalizeUpgrade));
     if (credentials != null) {
       services.administratorPassword().startRefreshing();
     }

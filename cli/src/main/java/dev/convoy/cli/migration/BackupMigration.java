@@ -47,6 +47,13 @@ public final class BackupMigration {
     }
     BackupManifest manifest = BackupManifest.parse(properties);
     List<Definition> definitions = manifest.definitions();
+    if (!format.equals(BackupManifest.FORMAT_VERSION)) {
+      definitions =
+          definitions.stream()
+              .map(
+                  definition -> definition.withSql(DefinitionUpgrade.upgradeView(definition.sql())))
+              .toList();
+    }
     if (Set.of("1", "2").contains(format)) {
       // Build 8e48acdc was the first to write checksums, and the key about settings.
       if (!properties.containsKey("part.0.sha256")) {

@@ -10,6 +10,7 @@ import dev.convoy.parser.NameLists;
 import dev.convoy.parser.NumberSuffixes;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.UnicodeEscapes;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
 import java.util.ArrayList;
@@ -35,7 +36,18 @@ final class DefinitionUpgrade {
       Pattern.compile(
           "(?s)(ALTER ROLE (?:ALL|%s) SET search_path = )'(.*)'".formatted(QUOTED_NAME));
 
+  private static final Pattern VIEW_HEADER =
+      Pattern.compile(
+          "^CREATE VIEW (?:%1$s\\.)?%1$s \\((?:%1$s(?:, )?)*+\\)(?= AS )".formatted(QUOTED_NAME));
+
   private DefinitionUpgrade() {}
+
+  /** Keeps the types that the text of a view had before format 4. */
+  static String upgradeView(String sql) {
+    return VIEW_HEADER
+        .matcher(sql)
+        .replaceFirst("$0 WITH (" + ViewDescriptor.NAMES_AS_TEXT_OPTION + ")");
+  }
 
   /** Adds the schema, without which a system table of the same name would be meant. */
   static String upgradePrivileges(String sql, String relation) {

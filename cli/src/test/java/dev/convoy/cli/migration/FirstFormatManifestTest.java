@@ -28,9 +28,9 @@ class FirstFormatManifestTest {
     assertThat(BackupMigration.loadManifest(file).definitions())
         .extracting(BackupManifest.Definition::sql)
         .containsExactly(
-            "CREATE VIEW \"v1\" (\"x\") AS select 1 x",
-            "CREATE VIEW \"v2\" (\"x\") AS select pg_catalog.upper('a')",
-            "CREATE VIEW \"v3\" (\"x\") AS select 'public.upper(1x);'",
-            "CREATE VIEW \"v4\" (\"x\") AS select ('{1}'::int[])[1]");
+            "CREATE VIEW \"v1\" (\"x\") WITH (names_as_text) AS select 1 x",
+            "CREATE VIEW \"v2\" (\"x\") WITH (names_as_text) AS select pg_catalog.upper('a')",
+            "CREATE VIEW \"v3\" (\"x\") WITH (names_as_text) AS select 'public.upper(1x);'",
+            "CREATE VIEW \"v4\" (\"x\") WITH (names_as_text) AS select ('{1}'::int[])[1]");
   }
 }

@@ -243,8 +243,7 @@ final class TransactionLocks implements TableLocks {
     return holdsLock(new RelationLock(sequence.relationId(), LockMode.ACCESS_EXCLUSIVE))
         && context.getCommittedSchema().findRelation(sequence.relationId()).orElse(null)
             instanceof RelationDescriptor.Sequence committed
-        && committed.options().restartId() == sequence.options().restartId()
-        && !committed.options().equals(sequence.options());
+        && committed.options().restartId() == sequence.options().restartId();
   }
 
   @Override

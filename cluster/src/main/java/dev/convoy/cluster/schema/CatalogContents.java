@@ -175,24 +175,33 @@ public final class CatalogContents {
 
   /**
    * Returns the ascending ids of the views that have an edge to {@code relationId}, and of all
-   * other users of a type or function.
+   * other users of a type, function or schema.
    */
   public List<Long> listDependentIds(long relationId) {
     Set<Long> ids =
         new TreeSet<>(indexEntries.getIds(SecondaryIndex.VIEWS_BY_DEPENDENCY, relationId));
-    if (findRelation(relationId).orElse(null) instanceof RelationDescriptor.TypeOrFunction object) {
+    RelationDescriptor object = findRelation(relationId).orElse(null);
+    if (object instanceof RelationDescriptor.TypeOrFunction
+        || object instanceof RelationDescriptor.Schema) {
       getMap(CatalogMap.RELATIONS).values().stream()
-          // Unlike its text, the edges of a view or body tell the overloads of a function apart.
-          .filter(user -> user.findQuery().isEmpty() || !(object instanceof FunctionDescriptor))
-          .map(
-              user ->
-                  user instanceof FunctionDescriptor caller && object instanceof FunctionDescriptor
-                      ? caller.withBody("", null)
-                      : user)
-          .filter(user -> ObjectReferences.of(user).containsObject(object))
+          .filter(user -> usesObject(user, object))
           .forEach(user -> ids.add(user.relationId()));
     }
     return List.copyOf(ids);
+  }
+
+  private static boolean usesObject(RelationDescriptor user, RelationDescriptor object) {
+    // Unlike a name without an id, the edges of a view or body tell overloads apart.
+    if (object instanceof FunctionDescriptor && user instanceof FunctionDescriptor caller) {
+      return ObjectReferences.of(user).containsIdOf(object)
+          || ObjectReferences.of(caller.withBody("", null)).containsObject(object);
+    }
+    boolean needsId =
+        object instanceof RelationDescriptor.Schema
+            || (object instanceof FunctionDescriptor && user.findQuery().isPresent());
+    return needsId
+        ? ObjectReferences.of(user).containsIdOf(object)
+        : ObjectReferences.of(user).containsObject(object);
   }
 
   public List<FunctionDescriptor> listFunctions(String name) {

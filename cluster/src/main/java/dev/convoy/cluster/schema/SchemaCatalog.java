@@ -49,6 +49,11 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
   }
 
   @Override
+  public boolean isConverted(long relationId) {
+    return schema.find(CatalogMap.FIXED_OIDS, relationId).isPresent();
+  }
+
+  @Override
   public List<TableDescriptor> getTables() {
     return schema.listTables();
   }

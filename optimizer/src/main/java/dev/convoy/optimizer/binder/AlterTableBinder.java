@@ -161,14 +161,17 @@ final class AlterTableBinder {
       return;
     }
     TableDescriptor draft = createDraft();
-    UnaryOperator<String> rewrite =
-        sql -> new TypeChangeRewriter(context).rewriteCondition(sql, table, draft);
-    constraints.changeColumnTypes(draft, retypedNames, relation.constraints(), rewrite);
+    TypeChangeRewriter rewriter = new TypeChangeRewriter(context);
+    constraints.changeColumnTypes(
+        draft,
+        retypedNames,
+        relation.constraints(),
+        sql -> rewriter.rewriteCondition(sql, table, draft, false));
     for (IndexDescriptor index : context.catalog.getIndexes(table.tableId())) {
       if (index.getWrittenPredicate() != null
           && Collections.disjoint(
               IndexBinder.listUsedOrdinals(table, index), listDroppedOrdinals())) {
-        indexes.rewritePredicate(index, rewrite);
+        indexes.rewritePredicate(index, sql -> rewriter.rewriteCondition(sql, table, draft, true));
       }
     }
   }

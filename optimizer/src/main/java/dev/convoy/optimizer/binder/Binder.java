@@ -9,7 +9,6 @@ import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DomainDescriptor;
-import dev.convoy.plan.catalog.EnumDescriptor;
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
@@ -86,34 +85,18 @@ public final class Binder {
   }
 
   /**
-   * Binds a statement. A parameter of type UNKNOWN holds text, and gets its type from its context
-   * as a quoted literal does.
+   * Binds a statement under the {@code policies} of a role, whose privileges {@code readListener}
+   * checks. A parameter of type UNKNOWN holds text, and gets its type from its context as a quoted
+   * literal does. A parameter may also be one of the {@link
+   * dev.convoy.plan.expression.Placeholders}.
    */
-  public BoundStatement bind(Statement.Bindable statement, List<Constant> parameters) {
-    return bind(statement, parameters, (_, _, _) -> {});
-  }
-
-  /**
-   * As {@link #bind(Statement.Bindable, List)}, and reports the relations that are read. A
-   * parameter may also be one of the {@link dev.convoy.plan.expression.Placeholders}.
-   */
-  public BoundStatement bind(
-      Statement.Bindable statement,
-      List<? extends Expression> parameters,
-      ReadListener readListener) {
-    return bind(statement, parameters, readListener, PolicyProvider.NONE);
-  }
-
-  /** As {@link #bind(Statement.Bindable, List, ReadListener)}, and enforces {@code policies}. */
   public BoundStatement bind(
       Statement.Bindable statement,
       List<? extends Expression> parameters,
       ReadListener readListener,
       PolicyProvider policies) {
-    BindingContext context = createContext(Parameters.createValues(parameters));
-    context.policies = policies;
-    context.readListener = readListener;
-    return bindStatement(context, statement);
+    return bindStatement(
+        createContext(Parameters.createValues(parameters), readListener, policies), statement);
   }
 
   /**
@@ -130,8 +113,8 @@ public final class Binder {
             && !view.table().withData()))) {
       return Optional.empty();
     }
-    BindingContext context = createContext(Parameters.createValues(List.of()));
-    context.readListener = readListener;
+    BindingContext context =
+        createContext(Parameters.createValues(List.of()), readListener, PolicyProvider.NONE);
     context.skipsFunctionBodies = true;
     return Optional.of(bindStatement(context, statement))
         .filter(
@@ -155,8 +138,8 @@ public final class Binder {
    */
   public BoundStatement bindGeneric(
       Statement.Bindable statement, List<SqlType> parameterTypes, ReadListener readListener) {
-    BindingContext context = createContext(Parameters.createColumns(parameterTypes));
-    context.readListener = readListener;
+    BindingContext context =
+        createContext(Parameters.createColumns(parameterTypes), readListener, PolicyProvider.NONE);
     return bindStatement(context, statement);
   }
 
@@ -191,7 +174,7 @@ public final class Binder {
   public String makeLiteralsAbsolute(
       String sql, Statement.Bindable statement, List<SqlType> parameterTypes) {
     BindingContext context = createContext(Parameters.createPlaceholders(parameterTypes));
-    return context.textNormalizer.makeAbsolute(
+    return context.textNormalizer.makeAbsoluteWithNames(
         sql,
         () -> {
           var _ = bindStatement(context, statement);
@@ -301,13 +284,9 @@ public final class Binder {
 
   /** As above, for a Parse message. */
   public ColumnDescriptor resolveParameterType(int oid) {
-    return catalog.listMembers(ObjectKind.NO_SCHEMA).stream()
-        .flatMap(schema -> catalog.listMembers(schema.name()).stream())
-        .filter(
-            object ->
-                (object instanceof EnumDescriptor || object instanceof DomainDescriptor)
-                    && PostgresTypes.getUserOid(object.relationId()) == (oid & ~1))
-        .findFirst()
+    return new UserTypes(createContext(Parameters.createValues(List.of())))
+        .findObjectByOid(oid & ~1)
+        .filter(object -> !(object instanceof FunctionDescriptor))
         .map(type -> UserTypes.describeType(type, (oid & 1) == 1))
         .orElseGet(() -> new ColumnDescriptor("", PostgresTypes.getType(oid), true, null));
   }
@@ -348,8 +327,15 @@ public final class Binder {
     return context;
   }
 
+  /** For a binding whose result reads no rows: a description, a definition or an expression. */
   private BindingContext createContext(Parameters parameters) {
-    BindingContext context = new BindingContext(catalog, evaluation, functions, parameters);
+    return createContext(parameters, ReadListener.NONE, PolicyProvider.NONE);
+  }
+
+  private BindingContext createContext(
+      Parameters parameters, ReadListener readListener, PolicyProvider policies) {
+    BindingContext context =
+        new BindingContext(catalog, evaluation, functions, parameters, readListener, policies);
     context.searchPath = searchPath;
     context.definitionRules = definitionRules;
     return context;

@@ -7,6 +7,7 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableConstraint;
@@ -26,6 +27,7 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.SequenceCheck;
 import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -130,11 +132,11 @@ final class BindingContext {
   /** How many regclass literals have named a user's relation so far. */
   int relationLiteralCount;
 
-  ReadListener readListener = (_, _, _) -> {};
+  ReadListener readListener;
 
   final ColumnReads columnReads = new ColumnReads(this);
 
-  PolicyProvider policies = PolicyProvider.NONE;
+  final PolicyProvider policies;
 
   /** The table id and the text of each policy condition that is being bound. */
   final Set<String> expandedPolicies = new HashSet<>();
@@ -170,13 +172,33 @@ final class BindingContext {
       Catalog catalog,
       EvaluationContext evaluation,
       SqlFunctionProvider functions,
-      Parameters parameters) {
+      Parameters parameters,
+      ReadListener readListener,
+      PolicyProvider policies) {
+    this.readListener = readListener;
+    this.policies = policies;
     this.catalog = catalog;
     this.functions = functions;
     this.parameters = parameters;
-    this.textNormalizer = new TextNormalizer(evaluation);
+    this.textNormalizer = new TextNormalizer(this, evaluation);
     this.factory =
         new ExpressionFactory(evaluation, new RelationLiterals(this), textNormalizer::recordValue);
+  }
+
+  /** Returns whether new definitions name types and functions by id. */
+  boolean storesIds() {
+    return definitionRules.clusterVersion().isAtLeast(ClusterVersion.V5);
+  }
+
+  /** Returns nothing unless {@code name} has an id. Raises an error if no object has that id. */
+  Optional<RelationDescriptor> findObjectById(QualifiedName name, ErrorDetail.ObjectKind kind) {
+    return Optional.ofNullable(name.schema())
+        .flatMap(schema -> new ObjectReferences.Name(false, schema, name.name()).findId())
+        .map(
+            id ->
+                catalog
+                    .findRelation(id)
+                    .orElseThrow(() -> ErrorDetail.UndefinedName.createError(kind, name.name())));
   }
 
   void recordReference(Column column, Block owner) {

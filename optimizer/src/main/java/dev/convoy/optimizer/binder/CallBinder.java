@@ -55,6 +55,10 @@ final class CallBinder {
   }
 
   Expression bindCall(Term.FunctionCall call) {
+    Optional<Constant> literal = new OidLiterals(context).bindReference(call);
+    if (literal.isPresent()) {
+      return literal.get();
+    }
     String name = call.name();
     if (name.equals("count") && call.arguments().isEmpty() && !call.isStar()) {
       throw new SqlException(

@@ -253,6 +253,12 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
     return object.getKind() + " " + SchemaNames.describeName(object.schema(), object.name());
   }
 
+  /** Returns whether a default, check or policy can depend on {@code object} itself. */
+  static boolean isUsedInExpressions(RelationDescriptor object) {
+    return object instanceof RelationDescriptor.TypeOrFunction
+        || object instanceof RelationDescriptor.Schema;
+  }
+
   /**
    * Returns whether {@code dependent} loses only columns, defaults, checks or policies when {@code
    * object} is dropped.
@@ -273,7 +279,7 @@ public record DropBinder(StoredViews storedViews, Catalog catalog) {
         droppedObjects.stream().map(RelationDescriptor::relationId).collect(Collectors.toSet());
     Stream<Long> userIds =
         droppedObjects.stream()
-            .filter(RelationDescriptor.TypeOrFunction.class::isInstance)
+            .filter(DropBinder::isUsedInExpressions)
             .flatMap(object -> catalog.listDependentIds(object.relationId()).stream());
     List<RelationDescriptor> sequences =
         droppedObjects.stream().filter(RelationDescriptor.Sequence.class::isInstance).toList();

@@ -287,10 +287,6 @@ final class ExpressionBinder {
 
     UserTypes types = new UserTypes(context);
     ColumnDescriptor declaration = types.resolveType(typeName);
-    if (operand instanceof Term.StringLiteral literal
-        && declaration.type().equals(SqlType.REGTYPE)) {
-      context.textNormalizer.recordTypeLiteral(literal, () -> types.findNamedType(literal.value()));
-    }
     Expression converted = bindBaseCast(operand, declaration);
     ColumnDescriptor source = context.domainValues.get(converted);
     // As in PostgreSQL, a value of the domain passes, even if it is the NULL of an outer join.

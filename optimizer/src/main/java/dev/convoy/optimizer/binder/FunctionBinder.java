@@ -11,12 +11,16 @@ import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.DependencyGraph;
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
@@ -71,7 +75,7 @@ record FunctionBinder(BindingContext context) {
     if (!create.orReplace()) {
       throw createDuplicateFailure(function);
     }
-    checkReplacement(previous, function);
+    checkReplacement(refreshResults(previous), refreshResults(function));
     checkCapturedCalls(previous, function);
     return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
   }
@@ -95,8 +99,21 @@ record FunctionBinder(BindingContext context) {
         results.size() == 1
             && !results.getFirst().name().isEmpty()
             && (create.returnsRow() || create.outputs().isEmpty());
-    return (hasFixedCollation || returnsRow) && rules.clusterVersion().isAtLeast(ClusterVersion.V5)
-        ? new FunctionDescriptor.Traits(hasFixedCollation, returnsRow)
+    String resultTable =
+        create.hasStandardBody()
+            ? null
+            : Optional.ofNullable(create.resultTable())
+                .map(QualifiedName::parse)
+                .or(
+                    () ->
+                        findResultTable(create)
+                            .map(table -> new QualifiedName(table.schema(), table.name())))
+                .filter(name -> name.schema() != null && SchemaNames.isUserSchema(name.getSchema()))
+                .map(name -> ObjectKeys.formatName(name.getSchema(), name.name()))
+                .orElse(null);
+    return (hasFixedCollation || returnsRow || resultTable != null)
+            && rules.clusterVersion().isAtLeast(ClusterVersion.V5)
+        ? new FunctionDescriptor.Traits(hasFixedCollation, returnsRow, resultTable)
         : null;
   }
 
@@ -111,7 +128,9 @@ record FunctionBinder(BindingContext context) {
                 context.catalog,
                 context.factory.getEvaluationContext(),
                 context.functions,
-                Parameters.createValues(List.of())));
+                Parameters.createValues(List.of()),
+                ReadListener.NONE,
+                PolicyProvider.NONE));
     scope.context().skipsFunctionBodies = true;
     scope.context().readListener =
         (schema, name, view) -> {
@@ -200,15 +219,36 @@ record FunctionBinder(BindingContext context) {
     if (type == null) {
       throw createInvalidDefinition("function result type must be specified");
     }
-    return context
-        .findTable(new QualifiedName(type.schema(), type.name()))
-        .filter(_ -> !type.isArray() && (type.schema() != null || !TypeResolver.isBuiltIn(type)))
-        .map(
-            table ->
-                table.columns().stream()
-                    .map(column -> removeModifiers(column.withDefault(null).withNullable(true)))
-                    .toList())
+    return findResultTable(create)
+        .map(FunctionBinder::listResults)
         .orElseGet(() -> List.of(resolveType(type)));
+  }
+
+  private Optional<TableDescriptor> findResultTable(Statement.CreateFunction create) {
+    return Optional.ofNullable(create.resultType())
+        .filter(
+            type ->
+                create.outputs().isEmpty()
+                    && !type.isArray()
+                    && (type.schema() != null || !TypeResolver.isBuiltIn(type)))
+        .flatMap(type -> context.findTable(new QualifiedName(type.schema(), type.name())));
+  }
+
+  private static List<ColumnDescriptor> listResults(TableDescriptor table) {
+    return table.columns().stream()
+        .map(column -> removeModifiers(column.withDefault(null).withNullable(true)))
+        .toList();
+  }
+
+  /** Returns {@code function} with the current columns of the table whose rows it returns. */
+  FunctionDescriptor refreshResults(FunctionDescriptor function) {
+    return function
+        .findResultTable()
+        .map(QualifiedName::parse)
+        .flatMap(name -> context.catalog.findTable(name.getSchema(), name.name()))
+        .filter(table -> !table.columns().isEmpty())
+        .map(table -> function.withResults(listResults(table)))
+        .orElse(function);
   }
 
   private ColumnDescriptor bindParameter(ColumnDefinition parameter) {
@@ -268,19 +308,19 @@ record FunctionBinder(BindingContext context) {
                     other.schema().equals(renamed.schema())
                         && other.relationId() > function.relationId()
                         && (hasDefaults(other) || hasDefaults(function))
-                        && hasDependents(other));
+                        && hasCallersByName(other));
     if (capturesCalls
-        || (overloads.size() > 1 && overloads.stream().anyMatch(this::hasDependents))) {
+        || (overloads.size() > 1 && overloads.stream().anyMatch(this::hasCallersByName))) {
       throw SqlException.createUnsupported(
           "renaming one overload of function "
               + function.functionName()
-              + " while definitions call it");
+              + " while definitions of an earlier release call it (run 'convoy admin finalize-upgrade')");
     }
   }
 
   /**
-   * A stored call takes the oldest overload that matches it exactly. So {@code function} may not
-   * begin to match the calls of a newer one, by a new default or parameter name.
+   * A stored call without an id takes the oldest overload that matches it exactly. So {@code
+   * function} may not begin to match the calls of a newer one, by a new default or parameter name.
    */
   private void checkCapturedCalls(FunctionDescriptor previous, FunctionDescriptor function) {
     List<ColumnDescriptor> required = listRequiredParameters(function);
@@ -294,9 +334,9 @@ record FunctionBinder(BindingContext context) {
           && other.relationId() > previous.relationId()
           && containsTypes(other.parameters(), required)
           && containsTypes(function.parameters(), listRequiredParameters(other))
-          && hasDependents(other)) {
+          && hasCallersByName(other)) {
         throw SqlException.createUnsupported(
-            "adding a default or a parameter name to function %s while definitions call its overload %s"
+            "adding a default or a parameter name to function %s while definitions of an earlier release call its overload %s (run 'convoy admin finalize-upgrade')"
                 .formatted(previous.name(), other.name()));
       }
     }
@@ -317,6 +357,18 @@ record FunctionBinder(BindingContext context) {
 
   private static boolean hasDefaults(FunctionDescriptor function) {
     return function.parameters().stream().anyMatch(parameter -> parameter.defaultSql() != null);
+  }
+
+  /** Only a definition from below cluster version 5 calls a function without its id. */
+  private boolean hasCallersByName(RelationDescriptor function) {
+    return new DependencyGraph(context.catalog)
+        .findRelations(context.catalog.listDependentIds(function.relationId())).stream()
+            .map(ObjectReferences::of)
+            .anyMatch(
+                references ->
+                    references.names().contains(ObjectReferences.Name.of(function))
+                        || references.names().stream()
+                            .noneMatch(name -> name.findId().isPresent()));
   }
 
   private boolean hasDependents(RelationDescriptor function) {

@@ -4,8 +4,11 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
+import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -148,7 +151,7 @@ record FunctionInliner(Scope scope) {
                 result ->
                     !result.name().isEmpty()
                         ? result.name()
-                        : item.alias() == null ? function.functionName() : item.alias().name())
+                        : item.alias() == null ? item.call().name() : item.alias().name())
             .toList();
     PlanBuilder builder = PlanBuilder.createSingleRow(context);
     if (item.withOrdinality()) {
@@ -307,10 +310,37 @@ record FunctionInliner(Scope scope) {
                     call.over() != null
                         || AggregateRegistry.isAggregate(call.name())
                         || SetFunctions.containsFunction(call.name())
-                        || scope.context().catalog.listFunctions(call.name()).stream()
-                            .anyMatch(FunctionDescriptor::returnsSet))
+                        || mayReturnSet(call))
         ? null
         : select.items().getFirst().term();
+  }
+
+  /** Returns the schema that an element of a function's search path stands for. */
+  private String expandUser(String schema) {
+    if (!schema.equals(SearchPath.USER_SCHEMA)) {
+      return schema;
+    }
+    // Unlike findValue, this fails a binding whose plan other roles would share.
+    SqlFunction function = scope.context().functions.findFunction("current_user", 0).orElse(null);
+    return function != null
+            && new CallBinder(scope, scope.enterClause(Clause.VALUES))
+                    .expandFunction("current_user", function, List.of())
+                instanceof Constant(_, String userName)
+            && SchemaNames.isUserSchema(userName)
+        ? userName
+        : schema;
+  }
+
+  private boolean mayReturnSet(Term.FunctionCall call) {
+    Catalog catalog = scope.context().catalog;
+    ObjectReferences.Name name =
+        new ObjectReferences.Name(true, Objects.requireNonNullElse(call.schema(), ""), call.name());
+    return (name.findId().isPresent()
+            ? name.listObjects(catalog)
+            : catalog.listFunctions(call.name()))
+        .stream()
+            .anyMatch(
+                object -> object instanceof FunctionDescriptor function && function.returnsSet());
   }
 
   /** A body has the privileges and policies of the statement's role, also below a view. */
@@ -322,13 +352,16 @@ record FunctionInliner(Scope scope) {
       throw SqlException.createUnsupported(
           "the recursive call of function " + function.functionName());
     }
+    // The names of a standard body are resolved once, for all roles.
+    boolean expandsUser = function.body().binding() == null && !context.skipsFunctionBodies;
     SearchPath outerPath = context.searchPath;
     ViewDescriptor outerView = context.enclosingView;
     ViewDescriptor outerReadingView = context.readingView;
     List<String> schemas =
         Stream.concat(
                 function.body().hasFixedPath() ? Stream.of() : outerPath.schemas().stream(),
-                function.body().searchedSchemas().stream())
+                function.body().searchedSchemas().stream()
+                    .map(schema -> expandsUser ? expandUser(schema) : schema))
             .distinct()
             .toList();
     context.searchPath = new SearchPath(schemas);

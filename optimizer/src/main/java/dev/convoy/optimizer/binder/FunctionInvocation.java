@@ -7,12 +7,12 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.FunctionDescriptor;
-import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
+import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -35,7 +35,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
   /** Returns a call whose arguments are new columns. */
   static FunctionInvocation createWithColumns(BindingContext context, FunctionDescriptor function) {
     return new FunctionInvocation(
-        function,
+        new FunctionBinder(context).refreshResults(function),
         function.parameters().stream()
             .<Expression>map(
                 parameter -> context.ids.createColumn(parameter.name(), parameter.type()))
@@ -44,9 +44,17 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
 
   /** Returns the overloads that {@code call} may denote, in the order of the search path. */
   static List<FunctionDescriptor> listCandidates(BindingContext context, Term.FunctionCall call) {
+    QualifiedName name = new QualifiedName(call.schema(), call.name());
+    if (context.findObjectById(name, ErrorDetail.ObjectKind.FUNCTION).orElse(null)
+        instanceof FunctionDescriptor function) {
+      // A REPEATABLE READ statement records the functions that it uses by this lookup.
+      return context.catalog.listFunctions(function.schema(), function.functionName()).stream()
+          .filter(function::equals)
+          .toList();
+    }
     return call.schema() == null && context.textNormalizer.isStoredText()
         ? List.of()
-        : listVisible(context, new QualifiedName(call.schema(), call.name()));
+        : listVisible(context, name);
   }
 
   static List<FunctionDescriptor> listVisible(BindingContext context, QualifiedName name) {
@@ -99,7 +107,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
                             .toList()))
             .toList();
     if (!exactMatches.isEmpty()) {
-      // A stored call had one exact match. Others differ in their defaults, and were created later.
+      // A stored call without an id had one exact match. The others were created later.
       candidates =
           context.textNormalizer.isStoredText()
               ? List.of(
@@ -124,7 +132,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     if (index < 0) {
       return null;
     }
-    FunctionDescriptor function = candidates.get(index);
+    FunctionDescriptor function = new FunctionBinder(context).refreshResults(candidates.get(index));
     context.textNormalizer.recordCall(call, createTarget(context, function, call, argumentOids));
     context.recordUse(function);
     List<Integer> parameterIndexes = mapArguments(function, call);
@@ -168,13 +176,18 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     Map<Integer, String> casts = new HashMap<>();
     for (int index = 0; index < parameterIndexes.size(); index++) {
       ColumnDescriptor parameter = function.parameters().get(parameterIndexes.get(index));
+      // A cast would truncate what the call rejects. With an id, only a printed call needs one.
+      SqlType scalarType = parameter.type().getScalarType();
+      if (context.storesIds() && TypeCoercion.isString(scalarType) && scalarType.precision() >= 0) {
+        continue;
+      }
       if (argumentOids.get(index) != DomainDescriptor.getDeclaredOid(context.catalog, parameter)
           || call.arguments().get(index) instanceof Term.StringLiteral
           || call.arguments().get(index) instanceof Term.NullLiteral) {
-        casts.put(index, ObjectReferences.formatDeclaredType(context.catalog, parameter));
+        casts.put(index, context.textNormalizer.formatType(parameter));
       }
     }
-    return new CallTarget(ObjectReferences.Name.of(function).toSql(), casts);
+    return new CallTarget(context.textNormalizer.formatName(function), casts);
   }
 
   /** Returns the type of the parameter of each argument of {@code call}. */

@@ -165,7 +165,9 @@ public final class IndexBinder {
             new NoRelations(table),
             evaluation,
             SqlFunctionProvider.NONE,
-            Parameters.createValues(List.of()));
+            Parameters.createValues(List.of()),
+            ReadListener.NONE,
+            PolicyProvider.NONE);
     List<Column> ownColumns = FromBinder.createScan(context, table, false).columns();
     // Only a whole-row reference reads this column, because no identifier is empty.
     Column futureColumn = context.ids.createColumn("", SqlType.TEXT);
@@ -286,7 +288,7 @@ public final class IndexBinder {
       return sql;
     }
     String normalized =
-        context.textNormalizer.makeAbsolute(
+        context.textNormalizer.makeAbsoluteWithNames(
             sql, () -> new RowExpressions(context, table).bindTerm(predicate, "index predicate"));
     List<ObjectReferences.Name> names =
         ObjectReferences.listNames(normalized).stream()

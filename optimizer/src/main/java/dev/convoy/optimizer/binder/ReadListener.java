@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * function that it uses.
  */
 public interface ReadListener {
+  /** Checks no privilege, so the plan must not run for a role. */
+  ReadListener NONE = (_, _, _) -> {};
+
   /**
    * {@code enclosingView} is the view whose definition has the name, or null for the statement
    * itself.

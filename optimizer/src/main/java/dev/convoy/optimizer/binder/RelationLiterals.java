@@ -37,6 +37,13 @@ record RelationLiterals(BindingContext context) implements ObjectNames {
     return context.functions.getObjectNames().containsLongName(name);
   }
 
+  @Override
+  public boolean mergesNamesAsText() {
+    return context.enclosingView != null
+        && !context.isSystemBody
+        && context.enclosingView.hasNamesAsText(context.catalog);
+  }
+
   private String qualifyRowType(String text) {
     Long oid = getDirectory(TypeKind.REGTYPE).findOid(text);
     if (oid != null && oid < ObjectDirectory.FIRST_USER_OID) {

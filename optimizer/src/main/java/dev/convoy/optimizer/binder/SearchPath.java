@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 @Tag("SearchPath")
 public record SearchPath(List<String> schemas) {
+  static final String USER_SCHEMA = "$user";
+
   public static final SearchPath DEFAULT = new SearchPath(List.of(SchemaNames.PUBLIC));
 
   /**
@@ -37,7 +39,9 @@ public record SearchPath(List<String> schemas) {
         NameLists.parseNames(value).stream()
             .map(
                 name ->
-                    name.equals("$user") && SchemaNames.isUserSchema(userName) ? userName : name)
+                    name.equals(USER_SCHEMA) && SchemaNames.isUserSchema(userName)
+                        ? userName
+                        : name)
             .distinct()
             .filter(name -> isBuiltIn(name) || isUsable.test(name))
             .toList());

@@ -115,7 +115,7 @@ final class SetOperationBinder {
         }
         SqlType nextType =
             TypeCoercion.removeModifiers(
-                TypeCoercion.getCommonType("UNION", List.of(prefixType, operandType)));
+                context.factory.mergeTypes("UNION", List.of(prefixType, operandType)));
         if (prefixLength > 1 && !nextType.equals(TypeCoercion.removeModifiers(prefixType))) {
           for (List<Expression> row : rows.subList(0, prefixLength)) {
             row.set(columnIndex, coerceIfLossy(context, row.get(columnIndex), prefixType));

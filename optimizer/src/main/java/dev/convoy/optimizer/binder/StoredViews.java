@@ -77,13 +77,21 @@ public final class StoredViews {
     return tryBinding(() -> bindView(context, view)).map(_ -> dependencies.listDependencies());
   }
 
+  /** Returns whether {@link ViewDescriptor#NAMES_AS_TEXT_OPTION} affects {@code view}. */
+  public boolean needsNamesAsText(ViewDescriptor view) {
+    BindingContext context = createContext(catalog);
+    return view.hasNamesAsText(catalog)
+        && tryBinding(() -> bindView(context, view)).isPresent()
+        && context.factory.hasMergedNamesAsText();
+  }
+
   /** Returns the other objects that depend on one of the distinct {@code roots}, at any depth. */
   public List<RelationDescriptor> listDependents(List<RelationDescriptor> roots) {
     return new DependencyGraph(catalog)
             .addDependents(
                 roots,
                 (dependent, relation) ->
-                    relation instanceof RelationDescriptor.TypeOrFunction
+                    DropBinder.isUsedInExpressions(relation)
                         ? !DropBinder.survivesDrop(dependent, relation)
                         : listDependencyIds(dependent).contains(relation.relationId()))
             .stream()
@@ -152,6 +160,11 @@ public final class StoredViews {
   public static String formatBody(Catalog catalog, ViewDescriptor body) {
     return new ViewFormatter(new ViewNames(catalog, body), new SearchPath(body.searchedSchemas()))
         .formatQuery();
+  }
+
+  /** Returns the stored text {@code sql} with the current names of the objects that it uses. */
+  public static String replaceIds(Catalog catalog, String sql) {
+    return TextNormalizer.replaceIds(catalog, sql);
   }
 
   /** Raises 0A000 if a view could not be printed, and so backed up, once {@code relation} grows. */
@@ -263,7 +276,12 @@ public final class StoredViews {
 
   BindingContext createContext(Catalog viewCatalog) {
     return new BindingContext(
-        viewCatalog, EvaluationContext.DEFAULT, functions, Parameters.createValues(List.of()));
+        viewCatalog,
+        EvaluationContext.DEFAULT,
+        functions,
+        Parameters.createValues(List.of()),
+        ReadListener.NONE,
+        PolicyProvider.NONE);
   }
 
   /** Binds {@code view} at the depth at which a query reads it. */

@@ -8,7 +8,9 @@ import dev.convoy.parser.StoredTexts;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.ObjectReferences;
+import dev.convoy.plan.catalog.OidReference;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -53,6 +55,7 @@ final class TextNormalizer {
     }
   }
 
+  private final BindingContext context;
   private final EvaluationContext evaluation;
   private final List<Repetition> repetitions = new ArrayList<>();
   private final IdentityHashMap<Constant, Term.StringLiteral> sources = new IdentityHashMap<>();
@@ -63,16 +66,14 @@ final class TextNormalizer {
   private final NavigableMap<Term.StringLiteral, SqlType> literalTypes =
       new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
 
-  /** The user's type that each regtype literal denotes. */
-  private final NavigableMap<Term.StringLiteral, RelationDescriptor> namedTypes =
-      new TreeMap<>(Comparator.comparingInt(Term.StringLiteral::start));
-
   private boolean isRecording;
+  private boolean writesIds;
   private boolean isStoredText;
   private @Nullable ViewDescriptor boundBody;
   private NameQualifier names = new NameQualifier();
 
-  TextNormalizer(EvaluationContext evaluation) {
+  TextNormalizer(BindingContext context, EvaluationContext evaluation) {
+    this.context = context;
     this.evaluation = evaluation;
   }
 
@@ -80,6 +81,19 @@ final class TextNormalizer {
    * Returns {@code sql} with absolute literals. {@code binding} must parse and bind {@code sql}.
    */
   String makeAbsolute(String sql, Runnable binding) {
+    return normalizeText(sql, binding, context.storesIds());
+  }
+
+  /**
+   * As {@link #makeAbsolute}, for a text that is bound by name: a prepared statement, or the
+   * predicate of an index, which knows only the enums of its columns.
+   */
+  String makeAbsoluteWithNames(String sql, Runnable binding) {
+    return normalizeText(sql, binding, false);
+  }
+
+  private String normalizeText(String sql, Runnable binding, boolean usesIds) {
+    writesIds = usesIds;
     isRecording = true;
     names = new NameQualifier();
     binding.run();
@@ -95,22 +109,19 @@ final class TextNormalizer {
             }
           });
     }
+    Maps.filterValues(replacements, value -> value.type().hasObjectNames())
+        .keySet()
+        .forEach(names::addReplacedLiteral);
     List<NameQualifier.Edit> edits = new ArrayList<>(names.listEdits(sql));
     replacements.forEach(
         (literal, value) ->
             edits.add(
                 new NameQualifier.Edit(
-                    literal.start(), literal.end(), formatLiteral(literal, value, edits))));
-    Maps.filterKeys(
-            namedTypes, literal -> sql.startsWith("::", sql.offsetByCodePoints(0, literal.end())))
-        .forEach(
-            (literal, type) ->
-                edits.add(
-                    new NameQualifier.Edit(
-                        literal.start(),
-                        literal.end(),
-                        " pg_typeof(NULL::" + ObjectReferences.Name.of(type).toSql() + ")")));
-    namedTypes.clear();
+                    literal.start(),
+                    literal.end(),
+                    value.type().hasObjectNames()
+                        ? formatOids(sql, literal, value)
+                        : formatLiteral(literal, value, edits))));
     replacements.clear();
     literalTypes.clear();
     repetitions.clear();
@@ -153,6 +164,22 @@ final class TextNormalizer {
    */
   static String qualifyBuiltInCalls(Catalog catalog, String sql) {
     return NameQualifier.qualifyBuiltInCalls(sql, name -> !catalog.listFunctions(name).isEmpty());
+  }
+
+  /** Returns the stored text {@code sql} with the current names in place of its ids. */
+  static String replaceIds(Catalog catalog, String sql) {
+    String named = ObjectReferences.replaceIds(catalog, sql);
+    boolean hasRenamedObject =
+        !named.equals(sql)
+            && ObjectReferences.listNames(sql).stream()
+                .filter(name -> OidReference.parseName(name).isEmpty())
+                .anyMatch(
+                    name ->
+                        name.listObjects(catalog).stream()
+                            .anyMatch(
+                                object ->
+                                    !ObjectReferences.Name.of(object).name().equals(name.name())));
+    return hasRenamedObject ? ColumnNames.keepNames(sql, named, named) : named;
   }
 
   static String applyEdits(String sql, List<NameQualifier.Edit> edits) {
@@ -224,21 +251,45 @@ final class TextNormalizer {
   /** Records that the untyped {@code literal} was converted to {@code value}. */
   void recordValue(Constant literal, Constant value) {
     Term.StringLiteral source = isRecording ? sources.get(literal) : null;
-    if (source != null) {
-      literalTypes.put(source, value.type());
+    if (source == null) {
+      return;
     }
-    if (source != null
-        && (value.type().getScalarType().enumType() != null
-            || PROBE_CONTEXTS.stream()
-                    .map(
-                        probe ->
-                            ConstantEvaluator.evaluate(
-                                new Cast(literal, value.type(), true), probe))
-                    .distinct()
-                    .count()
-                > 1)) {
+    literalTypes.put(source, value.type());
+    // The times of a stored text are absolute, or else those of format 1, which keep their meaning.
+    if (value.type().hasObjectNames()
+        ? writesIds && new OidLiterals(context).hasReference(value)
+        : value.type().getScalarType().enumType() != null
+            || (!isStoredText && dependsOnContext(new Cast(literal, value.type(), true)))) {
       replacements.put(source, value);
     }
+  }
+
+  private static boolean dependsOnContext(Cast cast) {
+    return PROBE_CONTEXTS.stream()
+            .map(probe -> ConstantEvaluator.evaluate(cast, probe))
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  private String formatOids(String sql, Term.StringLiteral literal, Constant value) {
+    int index = sql.offsetByCodePoints(0, literal.start());
+    boolean followsWord =
+        index > 0 && Character.isUnicodeIdentifierPart(sql.codePointBefore(index));
+    return (followsWord ? " " : "") + new OidLiterals(context).formatValue(value);
+  }
+
+  /** Returns how the text that is being normalized spells {@code object}. */
+  String formatName(RelationDescriptor object) {
+    return (writesIds
+            ? ObjectReferences.Name.createWithId(object)
+            : ObjectReferences.Name.of(object))
+        .toSql();
+  }
+
+  /** As {@link #formatName}, for the declared type of {@code column}. */
+  String formatType(ColumnDescriptor column) {
+    return ObjectReferences.formatDeclaredType(context.catalog, column, this::formatName);
   }
 
   private String formatLiteral(
@@ -247,7 +298,7 @@ final class TextNormalizer {
         SequenceReferences.formatLiteral(
             String.valueOf(
                 ConstantEvaluator.evaluate(new Cast(value, SqlType.TEXT, true), evaluation)));
-    String cast = "::" + ObjectReferences.formatType(value.type());
+    String cast = "::" + formatType(new ColumnDescriptor("", value.type(), true, null));
     return value.type().getScalarType().enumType() == null
             || edits.stream()
                 .anyMatch(edit -> edit.start() == literal.end() && edit.text().equals(cast))
@@ -270,17 +321,11 @@ final class TextNormalizer {
 
   void recordType(TypeName written, RelationDescriptor type) {
     if (isRecording) {
+      String suffix = written.isArray() ? "[]" : "";
       names.addType(
-          written, ObjectReferences.Name.of(type).toSql() + (written.isArray() ? "[]" : ""));
-    }
-  }
-
-  /** Gives a regtype literal of a user's type a spelling that follows a rename. */
-  void recordTypeLiteral(
-      Term.StringLiteral literal,
-      Supplier<Optional<RelationDescriptor.TypeOrFunction>> typeFinder) {
-    if (isRecording && literal.start() < literal.end()) {
-      typeFinder.get().ifPresent(type -> namedTypes.put(literal, type));
+          written,
+          formatName(type) + suffix,
+          formatName(type) + (writesIds ? ObjectReferences.COLUMN_TYPE_SUFFIX : "") + suffix);
     }
   }
 

@@ -26,15 +26,22 @@ record TypeChangeRewriter(BindingContext context) {
   }
 
   /** Returns the text to store for the condition {@code storedSql} of {@code oldTable}. */
-  String rewriteCondition(String storedSql, TableDescriptor oldTable, TableDescriptor newTable) {
+  String rewriteCondition(
+      String storedSql, TableDescriptor oldTable, TableDescriptor newTable, boolean isPredicate) {
     if (SqlParser.listColumnNames(storedSql).stream()
         .allMatch(
             name -> TypeCoercion.isWidening(getType(oldTable, name), getType(newTable, name)))) {
       return storedSql;
     }
-    String sql = TextNormalizer.qualifyBuiltInCalls(context.catalog, storedSql);
+    // As in PostgreSQL, the calls of a condition are resolved again for the new types.
+    String sql =
+        TextNormalizer.qualifyBuiltInCalls(
+            context.catalog, TextNormalizer.replaceIds(context.catalog, storedSql));
     String typed = context.textNormalizer.addLiteralCasts(sql, () -> bindCondition(oldTable, sql));
-    return context.textNormalizer.makeAbsolute(typed, () -> bindCondition(newTable, typed));
+    Runnable binding = () -> bindCondition(newTable, typed);
+    return isPredicate
+        ? context.textNormalizer.makeAbsoluteWithNames(typed, binding)
+        : context.textNormalizer.makeAbsolute(typed, binding);
   }
 
   private SqlType getType(TableDescriptor table, String columnName) {

@@ -17,6 +17,7 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.types.Collation;
 import dev.convoy.types.ErrorDetail;
+import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -38,11 +39,24 @@ record UserTypes(BindingContext context) {
         .flatMap(schema -> findType(schema, name.name()));
   }
 
-  /** Returns the enum or domain that the regtype literal {@code text} denotes. */
-  Optional<RelationDescriptor.TypeOrFunction> findNamedType(String text) {
-    return StoredViews.tryBinding(() -> QualifiedName.parse(text))
-        .filter(name -> name.schema() != null || !TypeResolver.isBuiltIn(new TypeName(name.name())))
-        .flatMap(this::findType);
+  /** Returns the enum, domain or function that has {@code oid}. */
+  Optional<RelationDescriptor> findObjectByOid(int oid) {
+    return context.catalog.listMembers(ObjectKind.NO_SCHEMA).stream()
+        .flatMap(schema -> context.catalog.listMembers(schema.name()).stream())
+        .filter(
+            object ->
+                object instanceof RelationDescriptor.TypeOrFunction
+                    && PostgresTypes.getUserOid(object.relationId()) == oid)
+        .findFirst();
+  }
+
+  /** Returns the current name of the type that {@code name} denotes by id, or else that name. */
+  private QualifiedName resolveId(TypeName name) {
+    QualifiedName written = new QualifiedName(name.schema(), name.name());
+    return context
+        .findObjectById(written, ErrorDetail.ObjectKind.TYPE)
+        .map(type -> new QualifiedName(type.schema(), type.name()))
+        .orElse(written);
   }
 
   private Optional<RelationDescriptor.TypeOrFunction> findType(String schema, String name) {
@@ -58,13 +72,15 @@ record UserTypes(BindingContext context) {
     RelationDescriptor.TypeOrFunction object =
         name.schema() == null && TypeResolver.isBuiltIn(name)
             ? null
-            : findType(new QualifiedName(name.schema(), name.name())).orElse(null);
+            : findType(resolveId(name)).orElse(null);
     if (object == null && name.schema() != null && !context.textNormalizer.isStoredText()) {
       throw ErrorDetail.UndefinedName.createError(
           ErrorDetail.ObjectKind.TYPE, name.schema() + "." + name.name());
     }
     if (object != null) {
-      if (!name.modifiers().isEmpty()) {
+      // A stored type with an id may have ObjectReferences.COLUMN_TYPE_SUFFIX.
+      if (!name.modifiers().isEmpty()
+          && resolveId(name).equals(new QualifiedName(name.schema(), name.name()))) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name.name() + "\"");
       }

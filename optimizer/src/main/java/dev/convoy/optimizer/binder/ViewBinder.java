@@ -12,12 +12,16 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Binds CREATE VIEW, and the text of a stored view. */
 final class ViewBinder {
+  private static final String SECURITY_BARRIER_OPTION = "security_barrier";
+
   private final BindingContext context;
   private final StoredViews storedViews;
 
@@ -117,16 +121,23 @@ final class ViewBinder {
     DefinitionBinder.rejectDuplicateNames(relation.names());
     // The text is bound once more below, and a restore must accept every view that can be read.
     context.resetQueryCount();
-    ViewDescriptor view =
+    ViewDescriptor plainView =
         new ViewDescriptor(
             schema,
             name,
             relation.names(),
             context.textNormalizer.makeAbsolute(
                 create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
-            context.searchPath.schemas(),
+            // The same path, but not the one by which a converted view is recognized.
+            context.searchPath.schemas().equals(ViewDescriptor.IMPLIED_PATH)
+                ? List.of(SchemaNames.PUBLIC)
+                : context.searchPath.schemas(),
             dependencies.listReferences(),
-            isSecurityBarrier(create.options()));
+            isEnabled(create.options(), SECURITY_BARRIER_OPTION));
+    ViewDescriptor view =
+        isEnabled(create.options(), ViewDescriptor.NAMES_AS_TEXT_OPTION)
+            ? addNamesAsText(plainView)
+            : plainView;
     if (create.orReplace()) {
       context
           .catalog
@@ -137,13 +148,27 @@ final class ViewBinder {
     return new BoundStatement.CreateView(view, dependencies.listDependencies(), create.orReplace());
   }
 
-  private static boolean isSecurityBarrier(List<Option> options) {
+  /** The option is stored only where it has an effect. */
+  private ViewDescriptor addNamesAsText(ViewDescriptor view) {
+    if (!storedViews.needsNamesAsText(view.withNamesAsText())) {
+      return view;
+    }
+    context
+        .definitionRules
+        .clusterVersion()
+        .requireAtLeast(
+            ClusterVersion.V5, "the view option " + ViewDescriptor.NAMES_AS_TEXT_OPTION);
+    return view.withNamesAsText();
+  }
+
+  private static boolean isEnabled(List<Option> options, String name) {
     for (Option option : options) {
-      if (!option.name().equals("security_barrier")) {
+      if (!Set.of(SECURITY_BARRIER_OPTION, ViewDescriptor.NAMES_AS_TEXT_OPTION)
+          .contains(option.name())) {
         throw SqlException.createUnsupported("the view option " + option.name());
       }
     }
-    return options.stream().anyMatch(Option::getBoolean);
+    return options.stream().anyMatch(option -> option.name().equals(name) && option.getBoolean());
   }
 
   private void checkReplacement(ViewDescriptor oldView, ViewDescriptor view) {

@@ -91,7 +91,7 @@ class BinderTest {
   }
 
   private BoundStatement bindStatement(String sql) {
-    return binder.bind(parseStatement(sql), List.of());
+    return binder.bind(parseStatement(sql), List.of(), ReadListener.NONE, PolicyProvider.NONE);
   }
 
   private static Stream<PlanNode> listNodes(PlanNode plan) {

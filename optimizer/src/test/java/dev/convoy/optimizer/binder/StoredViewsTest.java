@@ -181,7 +181,8 @@ class StoredViewsTest {
                 (Statement.Bindable)
                     SqlParser.parseStatements("CREATE VIEW v AS " + query).getFirst().statement(),
                 List.of(),
-                (_, _, _) -> {});
+                (_, _, _) -> {},
+                PolicyProvider.NONE);
     assertThat(
             ((BoundStatement.CreateView) bound)
                 .dependencies().stream()

@@ -175,7 +175,8 @@ public sealed interface Statement {
       @Nullable String searchPath,
       @Nullable String fallbackSearchPath,
       boolean hasFixedCollation,
-      boolean returnsRow)
+      boolean returnsRow,
+      @Nullable String resultTable)
       implements Bindable {
     /** Names the schemas that a quoted body searches after those of its caller. */
     public static final String FALLBACK_PATH_SETTING = "convoy.fallback_search_path";
@@ -185,6 +186,9 @@ public sealed interface Statement {
 
     /** If on, the only output column is a field of a row, and not the result itself. */
     public static final String ROW_RESULT_SETTING = "convoy.returns_row";
+
+    /** Names the table whose current columns replace the output columns. It need not exist yet. */
+    public static final String RESULT_TABLE_SETTING = "convoy.result_table";
   }
 
   /** CREATE MATERIALIZED VIEW. */

@@ -35,6 +35,11 @@ public interface Catalog {
     return List.of();
   }
 
+  /** Returns whether the relation was created in one of the formats 1 to 3. */
+  default boolean isConverted(long relationId) {
+    return false;
+  }
+
   List<TableDescriptor> getTables();
 
   default Optional<TableDescriptor> findTableById(long tableId) {

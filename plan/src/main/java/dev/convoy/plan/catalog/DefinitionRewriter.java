@@ -83,7 +83,8 @@ public record DefinitionRewriter(
         textMapper.apply(view.querySql()),
         view.searchedSchemas(),
         view.references(),
-        view.isSecurityBarrier());
+        view.isSecurityBarrier(),
+        view.mergesNamesAsText());
   }
 
   private TableConstraint rewriteConstraint(TableConstraint constraint) {

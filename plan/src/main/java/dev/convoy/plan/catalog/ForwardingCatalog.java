@@ -33,6 +33,11 @@ public interface ForwardingCatalog extends Catalog {
   }
 
   @Override
+  default boolean isConverted(long relationId) {
+    return catalog().isConverted(relationId);
+  }
+
+  @Override
   default List<TableDescriptor> getTables() {
     return catalog().getTables();
   }

@@ -50,9 +50,21 @@ public record FunctionDescriptor(
    *
    * @param hasFixedCollation whether the parameters have the collation of their type in the body
    * @param returnsRow whether the only result column is a field of a row
+   * @param resultTable the qualified name of the table whose rows a quoted body returns. As the
+   *     names in that body, it is looked up at each call.
    */
   @Tag("FunctionTraits")
-  public record Traits(boolean hasFixedCollation, boolean returnsRow) {}
+  public record Traits(
+      boolean hasFixedCollation, boolean returnsRow, @Nullable String resultTable) {}
+
+  public Optional<String> findResultTable() {
+    return Optional.ofNullable(body.traits()).map(Traits::resultTable);
+  }
+
+  public FunctionDescriptor withResults(List<ColumnDescriptor> columns) {
+    return new FunctionDescriptor(
+        relationId, schema, functionName, parameters, columns, returnsSet, body);
+  }
 
   public boolean hasFixedCollation() {
     return body.traits() != null && body.traits().hasFixedCollation();

@@ -22,11 +22,25 @@ import java.util.stream.Stream;
  * The user's types and functions that a definition uses. A column has a copy of its enum, and the
  * id of its domain. A stored text spells a type as {@code ::schema.name} or {@code AS schema.name},
  * an enum value as {@code 'label'::schema.name}, and a call as {@code schema.name(}.
+ *
+ * <p>From cluster version 5 on, the binder writes the object's id in place of its schema, as in
+ * {@code pg_id_7.name(}. Such a name only names the result column, and no rename changes it.
  */
 public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set<Name> names) {
   private static final String IDENTIFIER =
       "(?:(?:\"[^\"]*+\")++|[\\w[^\\x00-\\x7f]][\\w$[^\\x00-\\x7f]]*+)";
   private static final String LITERAL = "(?:'[^']*+')++";
+
+  /**
+   * Follows the type in a column definition list, which the search then finds as it does a call.
+   */
+  public static final String COLUMN_TYPE_SUFFIX = "(0)";
+
+  private static final String ID_PREFIX = "pg_id_";
+
+  /** No user's schema starts with pg_. */
+  private static final Pattern ID_QUALIFIER =
+      Pattern.compile("(?:%s|%s)(\\d{1,18})".formatted(ID_PREFIX, OidReference.QUALIFIER_PREFIX));
 
   /** Matches a reference, or else a token in which none can start. */
   private static final Pattern TOKEN =
@@ -36,7 +50,7 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
               .formatted(IDENTIFIER, LITERAL),
           Pattern.DOTALL);
 
-  /** A name in a text. That of a function stands for all its overloads. */
+  /** A name in a text. Without an id, that of a function stands for all its overloads. */
   public record Name(boolean isFunction, String schema, String name) {
     public static Name of(RelationDescriptor object) {
       return object instanceof FunctionDescriptor function
@@ -44,11 +58,34 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
           : new Name(false, object.schema(), object.name());
     }
 
+    /** Returns the name by which a stored text denotes exactly {@code object}. */
+    public static Name createWithId(RelationDescriptor object) {
+      Name name = of(object);
+      return new Name(name.isFunction, ID_PREFIX + object.relationId(), name.name);
+    }
+
+    public Optional<Long> findId() {
+      Matcher matcher = ID_QUALIFIER.matcher(schema);
+      return matcher.matches() ? Optional.of(Long.valueOf(matcher.group(1))) : Optional.empty();
+    }
+
+    public boolean hasIdOf(RelationDescriptor object) {
+      return findId().equals(Optional.of(object.relationId()));
+    }
+
+    public boolean denotesObject(RelationDescriptor object) {
+      return equals(of(object)) || hasIdOf(object);
+    }
+
     public String toSql() {
       return StringFunctions.quoteIdentifier(schema) + "." + StringFunctions.quoteIdentifier(name);
     }
 
     public List<? extends RelationDescriptor> listObjects(Catalog catalog) {
+      Optional<Long> id = findId();
+      if (id.isPresent()) {
+        return catalog.findRelation(id.get()).stream().toList();
+      }
       return isFunction
           ? catalog.listFunctions(schema, name)
           : catalog
@@ -105,8 +142,12 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
 
   public boolean containsObject(RelationDescriptor object) {
     return domainIds.contains(object.relationId())
-        || names.contains(Name.of(object))
+        || names.stream().anyMatch(name -> name.denotesObject(object))
         || enumTypes.stream().anyMatch(type -> type.typeId() == object.relationId());
+  }
+
+  public boolean containsIdOf(RelationDescriptor object) {
+    return names.stream().anyMatch(name -> name.hasIdOf(object));
   }
 
   public List<RelationDescriptor> listObjects(Catalog catalog) {
@@ -157,7 +198,7 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
                 .replaceAll(
                     token ->
                         Matcher.quoteReplacement(
-                            findName(token).equals(Optional.of(Name.of(previous)))
+                            findName(token).filter(name -> name.denotesObject(previous)).isPresent()
                                 ? formatReference(token, previous, object)
                                 : token.group())));
   }
@@ -185,21 +226,63 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
                   TextFormat.format(typeFactory.apply(newType), value, EvaluationContext.DEFAULT))
               + "::";
     }
-    return prefix + Name.of(object).toSql() + suffix;
+    return prefix
+        + findName(token).filter(name -> name.hasIdOf(object)).orElse(Name.of(object)).toSql()
+        + suffix;
+  }
+
+  /** Returns the stored text {@code sql} with the current name of each object that has an id. */
+  public static String replaceIds(Catalog catalog, String sql) {
+    if (!ID_QUALIFIER.matcher(sql).find()) {
+      return sql;
+    }
+    StringBuilder text = new StringBuilder();
+    int copiedLength = 0;
+    for (MatchResult token : TOKEN.matcher(sql).results().toList()) {
+      Name name = findName(token).orElse(null);
+      RelationDescriptor object =
+          name == null ? null : name.findId().flatMap(catalog::findRelation).orElse(null);
+      if (name != null && object != null) {
+        Optional<OidReference> reference = OidReference.parseName(name);
+        text.append(sql, copiedLength, token.start("schema"))
+            .append(
+                reference
+                    .map(literal -> literal.formatLiteral(catalog, object))
+                    .orElseGet(() -> Name.of(object).toSql()));
+        copiedLength =
+            reference.isPresent() || (name.isFunction() && !(object instanceof FunctionDescriptor))
+                ? sql.indexOf(')', token.end()) + 1
+                : token.end("name");
+      }
+    }
+    return text.append(sql, copiedLength, sql.length()).toString();
   }
 
   /** Returns the spelling of {@code type} that is valid under every search path. */
   public static String formatType(SqlType type) {
+    return formatType(type, object -> Name.of(object).toSql());
+  }
+
+  private static String formatType(
+      SqlType type, Function<RelationDescriptor, String> nameFormatter) {
     EnumType enumType = type.getScalarType().enumType();
     return enumType == null
         ? type.toString()
-        : Name.of(new EnumDescriptor(enumType)).toSql() + (type.elementType() == null ? "" : "[]");
+        : nameFormatter.apply(new EnumDescriptor(enumType))
+            + (type.elementType() == null ? "" : "[]");
   }
 
-  /** As {@link #formatType}, with the domain of {@code column} if it has one. */
+  /** As {@link #formatType(SqlType)}, with the domain of {@code column} if it has one. */
   public static String formatDeclaredType(Catalog catalog, ColumnDescriptor column) {
+    return formatDeclaredType(catalog, column, object -> Name.of(object).toSql());
+  }
+
+  public static String formatDeclaredType(
+      Catalog catalog,
+      ColumnDescriptor column,
+      Function<RelationDescriptor, String> nameFormatter) {
     return DomainDescriptor.findDomain(catalog, column)
-        .map(domain -> Name.of(domain).toSql() + (domain.isElementOf(column) ? "[]" : ""))
-        .orElseGet(() -> formatType(column.type()));
+        .map(domain -> nameFormatter.apply(domain) + (domain.isElementOf(column) ? "[]" : ""))
+        .orElseGet(() -> formatType(column.type(), nameFormatter));
   }
 }

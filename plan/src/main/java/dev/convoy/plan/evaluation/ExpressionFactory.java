@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -38,9 +39,14 @@ import java.util.stream.IntStream;
  * constants and folds them.
  */
 public final class ExpressionFactory {
+  private static final Set<String> ARRAY_BUILDER_NAMES =
+      Set.of("array", "array_append", "array_prepend", "array_cat", "array_replace", "||");
+
   private final EvaluationContext context;
+  private final ObjectNames objectNames;
   private final ObjectNameCasts nameCasts;
   private final BiConsumer<Constant, Constant> literalListener;
+  private boolean hasMergedNamesAsText;
 
   public ExpressionFactory(EvaluationContext context) {
     this(context, ObjectNames.NONE, (_, _) -> {});
@@ -52,6 +58,7 @@ public final class ExpressionFactory {
       ObjectNames objectNames,
       BiConsumer<Constant, Constant> literalListener) {
     this.context = context;
+    this.objectNames = objectNames;
     this.nameCasts = new ObjectNameCasts(this, objectNames);
     this.literalListener = literalListener;
   }
@@ -73,7 +80,10 @@ public final class ExpressionFactory {
             ? unify(name.toUpperCase(Locale.ROOT), arguments)
             : nameCasts.formatArguments(name, arguments);
     converted =
-        convertAll(converted, FunctionRegistry.resolve(name, getTypes(converted)).argumentTypes())
+        convertAll(
+                converted,
+                FunctionRegistry.resolve(name, widenNames(name, getTypes(converted)))
+                    .argumentTypes())
             .stream()
             .map(ExpressionFactory::narrowNumeric)
             .toList();
@@ -186,12 +196,43 @@ public final class ExpressionFactory {
 
   /** As {@link TypeCoercion#getCommonType}, but a NULL literal does not remove modifiers. */
   public SqlType getCommonType(String construct, List<Expression> branches) {
-    return TypeCoercion.getCommonType(
+    return mergeTypes(
         construct,
         getTypes(
             branches.stream()
                 .filter(branch -> !branch.equals(new Constant(SqlType.UNKNOWN, null)))
                 .toList()));
+  }
+
+  /** As {@link #getCommonType}, for the types of the branches. */
+  public SqlType mergeTypes(String construct, List<SqlType> types) {
+    return TypeCoercion.getCommonType(construct, widenNames(types));
+  }
+
+  /** Returns whether {@link ObjectNames#mergesNamesAsText} has changed a type so far. */
+  public boolean hasMergedNamesAsText() {
+    return hasMergedNamesAsText;
+  }
+
+  /** Only the functions that build an array convert an argument to the type of another. */
+  private List<SqlType> widenNames(String functionName, List<SqlType> types) {
+    return ARRAY_BUILDER_NAMES.contains(functionName) ? widenNames(types) : types;
+  }
+
+  private List<SqlType> widenNames(List<SqlType> types) {
+    if (types.stream().noneMatch(type -> TypeCoercion.isCatalogText(type.getScalarType()))
+        || types.stream().map(SqlType::getScalarType).distinct().count() == 1
+        || !objectNames.mergesNamesAsText()) {
+      return types;
+    }
+    hasMergedNamesAsText = true;
+    return types.stream()
+        .map(
+            type ->
+                TypeCoercion.isCatalogText(type.getScalarType())
+                    ? type.withScalarType(SqlType.TEXT)
+                    : type)
+        .toList();
   }
 
   /** Converts {@code branches} to their common type. */
@@ -202,6 +243,12 @@ public final class ExpressionFactory {
 
   private Expression convert(Expression input, SqlType type, boolean isExplicit) {
     Expression operand = nameCasts.convertNames(input, type);
+    if (type.hasObjectNames()
+        && input instanceof Constant literal
+        && input.type().kind() == TypeKind.UNKNOWN
+        && operand instanceof Constant value) {
+      literalListener.accept(literal, value);
+    }
     if (operand.type().equals(type)) {
       return operand;
     }

@@ -154,7 +154,7 @@ final class CatalogLookups implements ForwardingCatalog {
   @Override
   public Optional<RelationDescriptor> findRelation(long relationId) {
     Optional<RelationDescriptor> found = catalog.findRelation(relationId);
-    found.ifPresent(object -> namesByRelationId.put(relationId, object.name()));
+    namesByRelationId.put(relationId, found.map(RelationDescriptor::name).orElse("#" + relationId));
     return found;
   }
 

@@ -6,12 +6,14 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.ReferenceConverter;
 import dev.convoy.optimizer.binder.RenamePreparation;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.DependencyGraph;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceReferences;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.ImmutableLists;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +21,39 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Changes the stored texts whose meaning the catalog's own rules would not keep across a rename.
+ * Changes the stored texts whose meaning the catalog's own rules would not keep across a rename:
+ * those that name a sequence, and those without ids.
  */
-record DependentRewriter(StatementContext context) {
+public record DependentRewriter(StatementContext context) {
+  /** Returns whether {@link #convertReferences} would leave {@code object} as it is. */
+  public boolean isConverted(RelationDescriptor object) {
+    return convertObject(object).equals(object);
+  }
+
+  /** Returns whether the object exists, and has changed. See {@link ReferenceConverter}. */
+  public boolean convertReferences(long relationId) {
+    RelationDescriptor object = context.getCatalog().findRelation(relationId).orElse(null);
+    RelationDescriptor converted = object == null ? null : convertObject(object);
+    if (object == null || converted == null || converted.equals(object)) {
+      return false;
+    }
+
+    context.transaction().requireUnchangedEntry(CatalogMap.RELATIONS, relationId);
+
+    new SchemaPreconditions(context).requireLabels(converted);
+    storeDefinition(object, converted);
+    return true;
+  }
+
+  private RelationDescriptor convertObject(RelationDescriptor object) {
+    return new ReferenceConverter(
+            context.getCatalog(),
+            path ->
+                new SystemFunctions(
+                    context.session(), context.settings(), context.snapshot(), () -> path))
+        .convertObject(object);
+  }
+
   /** Call before the rename of a type or function. See {@link RenamePreparation}. */
   void prepareRename(BoundStatement.Rename rename) {
     RelationDescriptor object = rename.object();
@@ -59,6 +91,10 @@ record DependentRewriter(StatementContext context) {
               query ->
                   transaction.changeSchema(
                       new SchemaChange.Materialize(table.descriptor(), query)));
+      if (!changed.descriptor().equals(table.descriptor())) {
+        transaction.changeSchema(
+            new SchemaChange.AlterTable(table.descriptor(), changed.descriptor()));
+      }
     } else {
       transaction.addPrecondition(SchemaChange.RequireDefinition.of(previous));
       transaction.changeSchema(new SchemaChange.ReplaceObject(prepared));

@@ -9,6 +9,7 @@ import dev.convoy.cluster.schema.SchemaVersions;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.PolicyProvider;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.StatementEffects;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.parser.syntax.MergeClause;
@@ -76,7 +77,7 @@ public record OutdatedWriteChecker(
         context.callBinding(
             () ->
                 StoredViews.tryBinding(
-                    () -> binder.bind(statement, parameters, (_, _, _) -> {}, policies)));
+                    () -> binder.bind(statement, parameters, ReadListener.NONE, policies)));
     TableDescriptor target = effects.writeTarget();
     if (target != null && !(statement instanceof Statement.Delete)) {
       bindRules(binder, target);

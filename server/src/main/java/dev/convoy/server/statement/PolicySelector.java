@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaVersions;
 import dev.convoy.optimizer.binder.PolicyProvider;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
@@ -68,7 +69,7 @@ public record PolicySelector(StatementContext context) implements PolicyProvider
         (schema, name, view) -> selectPolicies(schema, name, view == null ? enclosingView : view);
     var _ =
         StoredViews.tryBinding(
-            () -> lookups.createBinder().bind(query, List.of(), (_, _, _) -> {}, policies));
+            () -> lookups.createBinder().bind(query, List.of(), ReadListener.NONE, policies));
     lookups.requireUnchanged(versions);
     lookups.requireSameColumnsForNewPolicies(versions);
   }

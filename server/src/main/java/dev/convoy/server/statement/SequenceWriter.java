@@ -83,8 +83,13 @@ public record SequenceWriter(StatementContext context) {
     sequence.options().checkValue("RESTART", position.lastValue());
     Sequence previous =
         (Sequence) context.getCatalog().findRelation(sequence.relationId()).orElseThrow();
-    if (!Objects.equals(sequence.ownerColumn(), previous.ownerColumn())) {
+    boolean changesOwner = !Objects.equals(sequence.ownerColumn(), previous.ownerColumn());
+    if (changesOwner) {
       requireOwnerColumn(sequence, getOwnerName(sequence));
+    }
+    // As in PostgreSQL, OWNED BY alone does not make setval transactional.
+    if (!changesOwner || !sequence.options().equals(previous.options())) {
+      context.sequences().recordAlteration(sequence);
     }
     if (!sequence.options().canRewind(previous.options())) {
       return sequence;

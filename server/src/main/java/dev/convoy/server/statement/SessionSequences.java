@@ -21,9 +21,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,9 @@ public final class SessionSequences implements SequenceFunctions {
 
   /** The results of {@link #forkCounter} by relation id, which the statement's catalog lacks. */
   private final Map<Long, Sequence> forkedSequences = new HashMap<>();
+
+  /** The relation ids of the sequences whose options the transaction has set, to any value. */
+  private final Set<Long> alteredIds = new HashSet<>();
 
   private @Nullable StatementContext statementContext;
   private @Nullable SequenceRequests requests;
@@ -132,6 +137,7 @@ public final class SessionSequences implements SequenceFunctions {
 
   /** Releases the catalog of the last statement. */
   public synchronized void endTransaction() {
+    alteredIds.clear();
     finishStatement(false);
     finishFailure = null;
     requests = null;
@@ -141,6 +147,10 @@ public final class SessionSequences implements SequenceFunctions {
 
   public synchronized void discardValues() {
     valuesByRelationId.clear();
+  }
+
+  synchronized void recordAlteration(Sequence sequence) {
+    alteredIds.add(sequence.relationId());
   }
 
   /** The snapshot of a statement lacks the sequences that it creates. */
@@ -282,7 +292,10 @@ public final class SessionSequences implements SequenceFunctions {
     TableLocks locks = getContext().transaction().getLocks();
     getRequests()
         .setPosition(
-            locks.sharesCommittedCounter(sequence) ? forkCounter(sequence) : sequence, position);
+            alteredIds.contains(sequence.relationId()) && locks.sharesCommittedCounter(sequence)
+                ? forkCounter(sequence)
+                : sequence,
+            position);
     if (position.isCalled()) {
       valuesByRelationId.put(sequence.relationId(), position.lastValue());
     }

@@ -203,7 +203,12 @@ final class AttributeTables {
       case View(_, _, RelationDescriptor.View view) ->
           createColumns(
               view.columnNames(),
-              context.getStoredViews().findColumnTypes(view.descriptor()).orElse(List.of()));
+              // The printed text of the row does not tell all overloads apart.
+              context
+                  .getCatalog()
+                  .findView(view.schema(), view.name())
+                  .flatMap(context.getStoredViews()::findColumnTypes)
+                  .orElse(List.of()));
       case CatalogRelation.Sequence sequence ->
           createColumns(
               sequence.relation().columnNames(), List.of(SqlType.BIGINT, SqlType.BIGINT, BOOLEAN));

@@ -18,10 +18,15 @@ final class BuiltInCalls {
 
   private BuiltInCalls() {}
 
-  /** Returns what adds pg_catalog to each built-in call whose name a user's function has. */
+  /**
+   * Returns what replaces ids by names, and adds pg_catalog to each built-in call whose name a
+   * user's function has.
+   */
   static DefinitionRewriter createQualifier(Catalog catalog) {
     Predicate<String> isOverloaded = name -> !catalog.listFunctions(name).isEmpty();
-    return new DefinitionRewriter(UnaryOperator.identity(), sql -> qualifyCalls(sql, isOverloaded));
+    return new DefinitionRewriter(
+        UnaryOperator.identity(),
+        sql -> qualifyCalls(StoredViews.replaceIds(catalog, sql), isOverloaded));
   }
 
   private static String qualifyCalls(String sql, Predicate<String> isOverloaded) {

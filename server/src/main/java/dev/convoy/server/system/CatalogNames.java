@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The names of the objects of one snapshot. A directory is computed when it is first used. */
 final class CatalogNames implements ObjectNames {
@@ -147,14 +148,24 @@ final class CatalogNames implements ObjectNames {
       Entry entry = createEntry(getFunctionName(function), isVisible, isVisible);
       StringJoiner texts = new StringJoiner(",", "(", ")");
       StringJoiner keys = new StringJoiner(",", "(", ")");
+      StringJoiner qualifiedKeys = new StringJoiner(",", "(", ")");
       for (Object typeOid : (List<?>) function.row().getValue("proargtypes")) {
         Entry type = requireNonNull(types.get(typeOid));
         texts.add(type.text());
         keys.add(type.shortKey());
+        qualifiedKeys.add(
+            type.oid() < ObjectDirectory.FIRST_USER_OID ? type.shortKey() : type.key());
       }
-      entries.add(
-          new Entry(
-              entry.oid(), entry.text() + texts, entry.key() + keys, entry.shortKey() + keys));
+      Stream.of(qualifiedKeys.toString(), keys.toString())
+          .distinct()
+          .forEach(
+              suffix ->
+                  entries.add(
+                      new Entry(
+                          entry.oid(),
+                          entry.text() + texts,
+                          entry.key() + suffix,
+                          entry.shortKey() + suffix)));
     }
     return entries;
   }

@@ -187,7 +187,10 @@ final class DefinitionLister {
           addDefinition(
               kind,
               object,
-              SchemaFormatter.formatCreateView(view.descriptor(), formatQuery(view.descriptor())));
+              SchemaFormatter.formatCreateView(
+                  view.descriptor(),
+                  formatQuery(view.descriptor()),
+                  views.needsNamesAsText(view.descriptor())));
       case RelationDescriptor.Table stored -> {
         TableDescriptor table = stored.descriptor();
         // CREATE TABLE would refuse a key's name that a later relation has taken too.

@@ -2,6 +2,8 @@ package dev.convoy.server.system;
 
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.PolicyProvider;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.optimizer.planner.IndexAdvisor;
 import dev.convoy.optimizer.planner.IndexAdvisor.Suggestion;
@@ -49,7 +51,10 @@ final class IndexSuggestions {
         BoundQuery query =
             (BoundQuery)
                 binder.bind(
-                    new Statement.Select(SqlParser.parseQuery(group.sql())), group.parameters());
+                    new Statement.Select(SqlParser.parseQuery(group.sql())),
+                    group.parameters(),
+                    ReadListener.NONE,
+                    PolicyProvider.NONE);
         advisor.addQuery(query, group.executionCount(), group.durationNanos() / 1e6);
       } catch (SqlException _) {
         // The statement is not a query of the current user tables, or its text was truncated.

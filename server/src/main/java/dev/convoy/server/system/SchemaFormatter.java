@@ -21,6 +21,7 @@ import dev.convoy.types.function.StringFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -187,10 +188,15 @@ public final class SchemaFormatter {
     return "CHECK (" + check.conditionSql() + (check.isValidated() ? ")" : ") NOT VALID");
   }
 
-  static String formatCreateView(ViewDescriptor view, String querySql) {
-    return ("CREATE VIEW %s (%s)"
-            + (view.isSecurityBarrier() ? " WITH (security_barrier)" : "")
-            + " AS %s")
+  static String formatCreateView(ViewDescriptor view, String querySql, boolean hasNamesAsText) {
+    StringJoiner options = new StringJoiner(", ", " WITH (", ")").setEmptyValue("");
+    if (view.isSecurityBarrier()) {
+      options.add("security_barrier");
+    }
+    if (hasNamesAsText) {
+      options.add(ViewDescriptor.NAMES_AS_TEXT_OPTION);
+    }
+    return ("CREATE VIEW %s (%s)" + options + " AS %s")
         .formatted(
             formatCreatedName(view.schema(), view.name()),
             view.columnNames().stream()

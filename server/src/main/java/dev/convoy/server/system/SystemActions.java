@@ -13,7 +13,7 @@ import dev.convoy.types.function.SequenceCheck;
 import org.jspecify.annotations.Nullable;
 
 /** The effects of the system functions that act on sessions, nodes and snapshots. */
-public record SystemActions(Cluster cluster, SessionRegistry sessions)
+public record SystemActions(Cluster cluster, SessionRegistry sessions, Runnable upgradeFinalizer)
     implements NodeActions.Handler {
   @Override
   public boolean runAction(String sessionKey, String action, int target) {
@@ -30,7 +30,7 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
       case "remove_node" ->
           runAsSuperuser(isSuperuser, "remove a node", () -> cluster.removeNode(target));
       case "finalize_upgrade" ->
-          runAsSuperuser(isSuperuser, "finalize an upgrade", cluster::finalizeUpgrade);
+          runAsSuperuser(isSuperuser, "finalize an upgrade", upgradeFinalizer);
       case "reshard" ->
           runAsSuperuser(
               isSuperuser, "reshard", () -> cluster.getResharding().startResharding(target));

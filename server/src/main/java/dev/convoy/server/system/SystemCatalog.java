@@ -133,6 +133,11 @@ public final class SystemCatalog implements Catalog {
   }
 
   @Override
+  public boolean isConverted(long relationId) {
+    return userCatalog.isConverted(relationId);
+  }
+
+  @Override
   public List<Long> listDependentIds(long relationId) {
     return userCatalog.listDependentIds(relationId);
   }

@@ -96,7 +96,17 @@ record TypeFormatter(Catalog catalog) {
             : "")
         + (function.returnsRow() && function.results().size() == 1
             ? " SET " + Statement.CreateFunction.ROW_RESULT_SETTING + " = on"
-            : "");
+            : "")
+        + function
+            .findResultTable()
+            .filter(_ -> isRestored)
+            .map(
+                name ->
+                    " SET "
+                        + Statement.CreateFunction.RESULT_TABLE_SETTING
+                        + " = "
+                        + SchemaFormatter.quoteLiteral(name))
+            .orElse("");
   }
 
   /** The path of the definition must also apply where the function is restored. */

@@ -36,7 +36,7 @@ class QueryReplayTest {
                 directory.resolve("spill"),
                 1 << 30));
     node = cluster.startNodes();
-    NodeActions.installHandler(new SystemActions(node.cluster(), node.sessions()));
+    NodeActions.installHandler(new SystemActions(node.cluster(), node.sessions(), () -> {}));
     try (ScratchClient client = new ScratchClient(node)) {
       client.runStatement("CREATE TABLE items AS SELECT generate_series(1, 10) AS id");
     }

@@ -23,6 +23,11 @@ public interface ObjectNames {
     return false;
   }
 
+  /** Returns whether a name or "char" that is mixed with another string becomes text. */
+  default boolean mergesNamesAsText() {
+    return false;
+  }
+
   /**
    * Converts one text or a list to the type {@code name}. As an identifier, the name of an existing
    * object stays whole.

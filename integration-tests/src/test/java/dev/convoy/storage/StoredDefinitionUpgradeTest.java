@@ -1,0 +1,113 @@
+package dev.convoy.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.KnownIssues;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The definitions that earlier releases have stored keep their meaning. */
+@Timeout(180)
+final class StoredDefinitionUpgradeTest {
+  static final String FORMAT_3_ARCHIVE = "format-3/catalog-types.zip";
+
+  private static final String ADD_DEFAULT =
+      "CREATE OR REPLACE FUNCTION score(a integer, b integer DEFAULT 0) RETURNS integer RETURN 2";
+
+  /** Starts a node on the data directory in the resource {@code archiveName}. */
+  static TestCluster openArchive(String archiveName) throws IOException {
+    TestCluster cluster = new TestCluster(1, 1);
+    Format4Fixture.stopNode(cluster);
+    PathUtils.deleteDirectory(cluster.getDataDirectory(1));
+    try (FileSystem archive =
+        FileSystems.newFileSystem(Path.of("src/test/resources", archiveName))) {
+      PathUtils.copyDirectory(archive.getPath("/node"), cluster.getDataDirectory(1));
+    }
+    cluster.startNodes();
+    return cluster;
+  }
+
+  @Test
+  void bindsTheReferencesOfFormat4AtFinalization() throws Exception {
+    try (TestCluster cluster = openArchive("format-4/references.zip");
+        SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute(
+          "SET search_path = app; CREATE VIEW late_scores AS SELECT score(0), 'app'::regnamespace");
+      client.execute(
+          """
+          CREATE DOMAIN other.code AS varchar(1); CREATE FUNCTION other.format_code(other.code) RETURNS text RETURN $1;
+          CREATE VIEW other.codes AS SELECT other.format_code('ab'::text);
+          CREATE TABLE other.lanes AS SELECT 1 AS origin, 2 AS destination;
+          CREATE FUNCTION other.list_lanes() RETURNS SETOF other.lanes STABLE LANGUAGE sql AS 'SELECT * FROM other.lanes'""");
+      client.assertFails("0A000", ADD_DEFAULT);
+      client.assertFails("0A000", "ALTER FUNCTION score(integer) RENAME TO rate");
+
+      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
+      List<String> definitions = Format4Fixture.listDefinitions(client);
+      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
+      assertThat(Format4Fixture.listDefinitions(client)).isEqualTo(definitions);
+      checkUnconvertedDefinitions(client);
+
+      client.execute("SET search_path = app; " + ADD_DEFAULT);
+      assertThat(client.queryValue("TABLE labels")).isEqualTo("open|status|1|1open1");
+      client.execute(
+          """
+          ALTER FUNCTION score(integer) RENAME TO rate; ALTER TYPE status RENAME TO phase;
+          ALTER TYPE phase RENAME VALUE 'open' TO 'booked'; CREATE TYPE status AS ENUM ('other');
+          ALTER SEQUENCE numbers RENAME TO tickets; CREATE SEQUENCE numbers START 100; SELECT nextval('numbers');
+          DROP FUNCTION score; INSERT INTO parcels DEFAULT VALUES; REFRESH MATERIALIZED VIEW scores""");
+
+      client.execute("SET ROLE reader");
+      assertThat(client.queryValue("TABLE parcels")).isEqualTo("'1|1|1|1|phase");
+      client.execute(
+          "RESET ROLE; DROP POLICY scored ON parcels; ALTER SCHEMA app RENAME TO core; SET search_path = core");
+      assertThat(client.queryValue("SELECT * FROM labels, scores, late_scores"))
+          .isEqualTo("booked|phase|1|1booked1|1|1|core");
+    }
+  }
+
+  /** The stored form of these lacks what a conversion would need. */
+  private static void checkUnconvertedDefinitions(SqlClient client) throws Exception {
+    client.execute(
+        """
+        SET search_path = other; SELECT nextval('app.shared_numbers'), nextval('shared_numbers');
+        ALTER TABLE lanes DROP origin; ALTER TABLE lanes ADD origin integer DEFAULT 1""");
+    String id = client.queryValue("INSERT INTO app.drafts DEFAULT VALUES RETURNING id");
+    KnownIssues.expectFailure("design-16", () -> assertThat(id).isEqualTo("1"));
+    KnownIssues.expectFailure("conduit-2", () -> client.assertFails("22001", "TABLE codes"));
+    String origin = client.queryValue("SELECT origin FROM list_lanes()");
+    KnownIssues.expectFailure("conduit-3", () -> assertThat(origin).isEqualTo("1"));
+  }
+
+  @Test
+  void keepsTheTypesOfAViewOfFormat3(@TempDir Path directory) throws Exception {
+    String lengths = "SELECT length(a.label), length(b.label) FROM labels a, new_labels b";
+    try (TestCluster cluster = openArchive(FORMAT_3_ARCHIVE);
+        SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute(
+          """
+          SET search_path = pg_catalog, public;
+          CREATE VIEW public.new_labels AS SELECT coalesce(nullif(current_user, current_user), note) AS label FROM notes""");
+      assertThat(client.queryValue(lengths)).isEqualTo("100|63");
+      client.assertFails(
+          "55000",
+          "CREATE VIEW public.mixed WITH (names_as_text) AS SELECT coalesce(current_user, 'none')");
+
+      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
+      assertThat(client.queryValue(lengths)).isEqualTo("100|63");
+      Format4Fixture.runCommand(cluster, "backup", "--directory=" + directory);
+      client.execute("DROP TABLE notes, role_oids CASCADE; DROP ROLE clerk");
+      Format4Fixture.runCommand(cluster, "restore", "--directory=" + directory);
+      assertThat(client.queryValue(lengths)).isEqualTo("100|63");
+    }
+  }
+}
