@@ -75,6 +75,7 @@
 - [An explicit cluster id for directories that have none](recovery/cluster_id_assignment.md)
 - [A surviving log whose other voters have left](recovery/departed_voters_after_a_loss.md)
 - [Disk errors](recovery/disk_errors.md)
+- [A copy of the evidence in shared memory](recovery/evidence_in_shared_memory.md)
 - [What proves that another copy exists](recovery/last_copies.md)
 - [A memory limit that cannot block a new leader](recovery/log_memory_limit_and_new_leaders.md)
 - [Repairing a log entry by entry](recovery/log_repair_by_term_and_index.md)
@@ -105,6 +106,7 @@
 
 ## Catalog
 
+- [Bounding the requests for a sequence](catalog/bounded_sequence_requests.md)
 - [The size of the catalog](catalog/catalog_size.md)
 - [The catalog types across an upgrade](catalog/catalog_types_across_an_upgrade.md)
 - [Column types, checks, sequences and unique keys](catalog/constraints_and_sequences.md)
@@ -114,6 +116,7 @@
 - [One catalog for a statement under REPEATABLE READ](catalog/one_catalog_for_a_statement.md)
 - [Table privileges and role limits](catalog/privileges.md)
 - [Where a call of a sequence function is checked](catalog/privileges_of_sequence_calls.md)
+- [References of stored definitions by id](catalog/references_by_id.md)
 - [Row policies, custom settings and column privileges](catalog/row_policies_and_column_privileges.md)
 - [Schemas, and views that are bound by id](catalog/schemas_and_views_by_id.md)
 - [The complete effect of a statement](catalog/statement_effects.md)
@@ -127,6 +130,7 @@
 - [Grouping keys are matched as bound expressions](sql/grouping_keys_as_bound_expressions.md)
 - [Identifiers are cut in the statement's text](sql/identifier_length.md)
 - [json, jsonb, time and bytea](sql/json_time_and_bytea_types.md)
+- [Correcting the meaning of new definitions only](sql/meaning_of_stored_definitions.md)
 - [Parser and binder](sql/parser_and_binder.md)
 - [Corrected results of functions, and the definitions that store them](sql/predicate_version_3.md)
 - [Recursive queries](sql/recursive_queries.md)
@@ -151,6 +155,7 @@
 - [An import keeps PostgreSQL's answers, or is refused](transfer/import_keeps_answers.md)
 - [Parallel backup](transfer/parallel_backup.md)
 - [Restoring old backups whole](transfer/restoring_old_backups_whole.md)
+- [Where a subscription with partitions commits](transfer/subscription_commit_points.md)
 - [The source's definitions at a subscription's LSN](transfer/subscription_definitions_at_an_lsn.md)
 - [Gaps in a subscription's stream](transfer/subscription_gaps.md)
 - [The identity of a subscribed row](transfer/subscription_row_identity.md)
@@ -162,6 +167,7 @@
 - [Differential testing against PostgreSQL](testing/differential_testing.md)
 - [The history check](testing/history_check.md)
 - [Ports in tests](testing/test_ports.md)
+- [Verifying reused and remote plans](testing/verifying_reused_plans.md)
 
 ## Benchmark
 
@@ -171,9 +177,10 @@
 - [Comparison with release 0.1.0 on one machine](benchmark/comparison_with_0_1_0.md)
 - [What the fixes of 0.2.0 cost](benchmark/cost_of_fixes.md)
 - [The live load on many machines](benchmark/live_load_on_many_machines.md)
-- [The live load on three and on twelve nodes](benchmark/three_and_twelve_nodes.md)
 - [Running 2 TB on 197 one-core nodes](benchmark/many_machines.md)
 - [Projection to 40 TB with indexes](benchmark/projection.md)
 - [Figures of release 0.1.0](benchmark/release_0_1_0_figures.md)
 - [The second 2 TB acceptance with indexes](benchmark/second_acceptance.md)
 - [The live load on a second schema](benchmark/second_schema.md)
+- [The live load on three and on twelve nodes](benchmark/three_and_twelve_nodes.md)
+- [Where the time goes at full size](benchmark/where_the_time_goes.md)

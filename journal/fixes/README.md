@@ -42,6 +42,7 @@
 - [A failing argument beside an inner and an outer condition compared all pairs](optimizer/outer_and_inner_condition_spools-9.md)
 - [binder-4: a condition on the outer row made an equality correlation catch the errors of unread rows](optimizer/outer_condition_catches_errors_binder-4.md)
 - [A protected division no longer reduced an outer join](optimizer/outer_join_below_scalar_filter_swaps-1.md)
+- [random-1: a comparison lost the overflow of one operand](optimizer/overflow_beside_unread_error_random-1.md)
 - [binder-12: a percentile with a condition on the outer row compared all pairs](optimizer/percentile_below_projections_binder-12.md)
 - [optimizer-13: three rewrites evaluated a reader's expression before a plain policy](optimizer/plain_policy_not_first_filter_optimizer-13.md)
 - [reports-13: The rewrites of prefix tests failed on `bytea`](optimizer/prefix_test_of_bytea_reports-13.md)
@@ -80,6 +81,7 @@
 - [optimizer-3: a skewed join lost the keys that hash like NULL](execution/null_hash_in_skewed_join_optimizer-3.md)
 - [values-5: a window over wide rows failed instead of spilling](execution/pages_of_wide_rows_values-5.md)
 - [K56: a frequent key failed some range joins with 53200](execution/range_joins_on_oversized_keys_K56.md)
+- [optimizer-3: sequence functions made a request for each row](execution/requests_of_sequences_optimizer-3.md)
 - [K57: one worker does most of the work of some queries](execution/single_worker_K57.md)
 - [disks-5: a flipped bit in a spill file changed a result](execution/spill_file_checksum_disks-5.md)
 - [dialect-7: `unnest` of an array column takes quadratic time](execution/unnest_of_long_arrays_dialect-7.md)
@@ -146,8 +148,10 @@
 - [A swap that a DELETE had prepared lost a concurrent write](transactions/delete_before_swap_swaps-leads.md)
 - [history-11: DROP INDEX made an update of a transaction's own rows fail](transactions/dropped_index_conflict_history-11.md)
 - [batches-3: the duplicate key of a plain INSERT was retried as the conflict of an upsert](transactions/duplicate_retried_as_conflict_batches-3.md)
+- [journey-5: a wait failed as a deadlock while the other transaction was idle](transactions/ended_wait_counts_as_deadlock_journey-5.md)
 - [batches-14: the 55000 of a later statement was reported for the first of its batch](transactions/error_goes_to_first_statement_batches-14.md)
-- [commit-4: a failed upsert calls `nextval` twice for each key](transactions/failed_upsert_skips_values_commit-4.md)
+- [journey-4: a statement that failed behind a savepoint kept its row locks](transactions/failed_statement_keeps_row_locks_journey-4.md)
+- [commit-4: a failed upsert called `nextval` twice for each key](transactions/failed_upsert_skips_values_commit-4.md)
 - [commit-2: an upsert waited for rows although it had to fail](transactions/failed_upsert_waited_commit-2.md)
 - [`CREATE INDEX` failed an open transaction that had truncated the table](transactions/index_beside_truncate_drivers-4.md)
 - [A large `UPDATE` that shifts keys failed with 23505](transactions/large_key_update_plain-4.md)
@@ -155,6 +159,7 @@
 - [window-1: a shard without a leader blocked the large writes to all others](transactions/leaderless_shard_window-1.md)
 - [stress-2: Waiters in one lock queue overloaded the nodes](transactions/lock_queue_probes_stress-2.md)
 - [lock_timeout did not limit a lock wait](transactions/lock_timeout_K58.md)
+- [journey-3: a transaction failed in a deadlock on an index with one that had lost its lock](transactions/lost_lock_causes_index_deadlock_journey-3.md)
 - [batches-2: after a conflict, a MERGE that inserts other keys mixed two snapshots](transactions/merge_mixes_snapshots_batches-2.md)
 - [A retried UPDATE waited for its own reservation](transactions/own_reservation_wait.md)
 - [A transaction read a replaced table without its own writes](transactions/own_writes_after_rewrite_transactions-6.md)
@@ -189,6 +194,7 @@
 - [A view over a copy replaced a table without a conflict](transactions/view_replaces_table_replay-1.md)
 - [migrations-7: a REPEATABLE READ widening did not rebuild an index that was newer than its snapshot](transactions/widening_misses_newer_index_migrations-7.md)
 - [migrations-1: a REPEATABLE READ write went to the table that a schema swap had replaced](transactions/write_after_schema_swap_migrations-1.md)
+- [N36: a write got 40001 where PostgreSQL succeeds](transactions/writes_that_postgres_accepts_N36.md)
 
 ## Recovery
 
@@ -214,9 +220,11 @@
 - [K29: the cluster waits after a crash beside a node that is down](recovery/crash_beside_down_node_K29.md)
 - [N4: a damaged last commit was dropped with a warning](recovery/damaged_commit_after_power_loss_N4.md)
 - [simulation-1: one lost disk during a member change stopped the metadata group](recovery/disk_loss_during_member_change_simulation-1.md)
+- [journey-2: a replica that lacked a commit was `up`](recovery/diverged_replica_is_up_journey-2.md)
 - [survivors-4: a survivor kept a dropped table that had a pending write](recovery/dropped_table_with_pending_rows_survivors-4.md)
 - [transactions-12: a restarted node copied snapshots for as long as a load lasted](recovery/endless_snapshot_copies_transactions-12.md)
 - [N5: a write is lost after one disk is restored and another is erased](recovery/erased_abandonment_N5.md)
+- [simulation-3: a shard waits for a voter that the topology does not name](recovery/erased_voter_of_cancelled_move_simulation-3.md)
 - [rebuild-2: a table whose rewrites exceed the archive is not repaired](recovery/evicted_rewrites_rebuild-2.md)
 - [rebuild-1: a commit of many rewrites stalled the metadata group](recovery/eviction_per_rewrite_rebuild-1.md)
 - [disks-1: the shared log erased entries after a failed fsync](recovery/failed_checkpoint_drops_entries_disks-1.md)
@@ -319,12 +327,12 @@
 - [clients-5: a default setting blocked every login](catalog/default_setting_blocks_logins_clients-5.md)
 - [design-20: ADD COLUMN ... DEFAULT did not find a user's function](catalog/default_with_user_function_design-20.md)
 - [dialect-4: pg_depend was empty, and pg_settings had no units](catalog/dependencies_and_settings_dialect-4.md)
-- [policy-3: `DISCARD TEMP` always gives 40001 after `LIKE`](catalog/discard_after_like_policy-3.md)
+- [policy-3: `DISCARD TEMP` always gave 40001 after `LIKE`](catalog/discard_after_like_policy-3.md)
 - [audit-2: a discarded commit revived the old superuser password](catalog/discarded_version_outranks_password_audit-2.md)
 - [leads-7: ALTER DOMAIN ... ADD CHECK ignored the temporary tables of other sessions](catalog/domain_check_misses_temporary_row_leads-7.md)
 - [leads-9: a domain over a domain followed later changes of its base's default](catalog/domain_follows_base_default_leads-9.md)
 - [design-18: DROP SEQUENCE ... CASCADE always gave 40001 if a table used the sequence in two ways](catalog/drop_alters_table_twice_design-18.md)
-- [catalog-1: a `REPEATABLE READ` drop conflicted with that of an unrelated table](catalog/drop_beside_unrelated_drop_catalog-1.md)
+- [catalog-1: catalog-1: a `REPEATABLE READ` drop conflicted with that of an unrelated table](catalog/drop_beside_unrelated_drop_catalog-1.md)
 - [catalog-8: DROP COLUMN ... CASCADE of a serial column always raised 40001](catalog/drop_of_serial_column_conflicted_catalog-8.md)
 - [design-11: DROP OWNED ... CASCADE dropped a column of a subscribed table](catalog/drop_owned_changes_subscribed_table_design-11.md)
 - [migrations-5: a DROP without CASCADE removed a default or sequence that another transaction had attached](catalog/drop_removes_concurrent_default_migrations-5.md)
@@ -339,9 +347,12 @@
 - [SQLAlchemy could not reflect a table with an index](catalog/index_reflection_connectors-5.md)
 - [values-7: a key on a json column was accepted, and then pg_index raised XX000](catalog/json_index_breaks_catalog_values-7.md)
 - [design-21: RENAME VALUE missed a definition that an open transaction had created](catalog/label_rename_misses_open_definition_design-21.md)
+- [access-15b: `lastval` checked no privilege](catalog/lastval_without_privilege_access-15b.md)
+- [N33: a table lock wait has no default timeout](catalog/lock_wait_without_timeout_N33.md)
 - [The message of 53200 showed a hidden value](catalog/memory_error_values_orm-8.md)
 - [access-16: a new default redirected stored calls to an older overload](catalog/new_default_captured_calls_access-16.md)
 - [K46: the superuser's old password works on the HTTP port of a node that is not up](catalog/old_password_on_http_K46.md)
+- [N18: an isolated node accepted a replaced superuser password](catalog/old_password_on_isolated_node_N18.md)
 - [leads-14: Open transactions with schema changes exhausted the heap together](catalog/open_schema_changes_heap_leads-14.md)
 - [apps-4: SQLAlchemy could not create a reflected table with an index](catalog/operator_classes_apps-4.md)
 - [catalog-10: after SET ROLE, a session did not see itself](catalog/own_session_hidden_after_set_role_catalog-10.md)
@@ -356,7 +367,7 @@
 - [access-13: a policy's subquery needed `USAGE` on the schema of its table](catalog/policy_subquery_needed_usage_access-13.md)
 - [dialect-3: a primary key does not keep its name](catalog/primary_key_names_dialect-3.md)
 - [access-4: `pg_has_role` ignored a `REVOKE` under `REPEATABLE READ`](catalog/privilege_functions_ignored_revoke_access-4.md)
-- [policy-4: `REASSIGN OWNED` skips temporary tables](catalog/reassigned_temporary_table_policy-4.md)
+- [policy-4: `REASSIGN OWNED` skipped temporary tables](catalog/reassigned_temporary_table_policy-4.md)
 - [design-1: a superuser's `REFRESH` ran the owner's query with its own privileges](catalog/refresh_as_superuser_design-1.md)
 - [access-18: a superuser's `REFRESH` let a role read `convoy_index`](catalog/refresh_read_index_storage_access-18.md)
 - [access-8: `REFRESH` read a schema without `USAGE`](catalog/refresh_without_schema_usage_access-8.md)
@@ -366,8 +377,12 @@
 - [access-20: a replaced function gave a check a side effect](catalog/replaced_function_in_check_access-20.md)
 - [design-17: a rewrite failed on a NOT VALID check of another column's domain](catalog/rewrite_checks_not_valid_domain_design-17.md)
 - [stress-6: Renaming a schema with thousands of tables stopped the cluster](catalog/schema_rename_policy_check_stress-6.md)
+- [conduit-7: a function's body resolved names in other schemas than in PostgreSQL](catalog/search_path_of_function_conduit-7.md)
 - [access-11: `nextval` and `setval` needed no `USAGE` on the schema](catalog/sequence_without_schema_usage_access-11.md)
+- [conduit-3: a function that returns `SETOF` a table mislabeled its columns after a migration](catalog/set_of_migrated_table_conduit-3.md)
+- [journey-1: `setval` after an `ALTER SEQUENCE` that changed no option survived the rollback](catalog/setval_after_idempotent_alter_journey-1.md)
 - [catalog-3: a rollback undid `setval` after `OWNED BY`](catalog/setval_after_owned_by_catalog-3.md)
+- [conduit-2: a stored call truncated its argument to a `varchar(n)` domain](catalog/stored_call_truncated_argument_conduit-2.md)
 - [design-16: stored definitions missed some references](catalog/stored_texts_miss_references_design-16.md)
 - [access-9: after `SET ROLE`, a session still changed subscriptions](catalog/subscription_statement_as_login_role_access-9.md)
 - [A user's table replaced a catalog view](catalog/table_hides_catalog_view_leads-14.md)
@@ -376,11 +391,13 @@
 - [reports-1: after a text column became an enum, its checks and indexes did not follow RENAME VALUE](catalog/text_to_enum_keeps_literals_reports-1.md)
 - [design-15: ALTER COLUMN TYPE read the literals of defaults and checks as values of the new type](catalog/type_change_reads_literals_again_design-15.md)
 - [catalog-4: a type change rounded a default to the old scale](catalog/type_change_rounded_default_catalog-4.md)
+- [conduit-1: the type in a column definition list did not follow a rename](catalog/type_in_column_definition_list_conduit-1.md)
 - [acks-4: a former leader took a password that was never committed](catalog/uncommitted_password_acks-4.md)
 - [backups-12: after an upgrade, a view over a user's table named pg_locks read the catalog relation](catalog/upgraded_view_reads_catalog_backups-12.md)
 - [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
 - [Schema changes altered or broke existing views](catalog/view_meaning_transactions-8.md)
 - [access-14: a view read a sequence with the privileges of its reader](catalog/view_read_sequence_as_reader_access-14.md)
+- [N14: an upgrade from 0.2.0 changed the answers of stored views](catalog/view_types_after_upgrade_N14.md)
 - [An upgrade broke views with `*` on a system table](catalog/views_of_system_tables_operator-15.md)
 - [access-5: the warm-up repeated a role's query as the superuser](catalog/warm_up_as_superuser_access-5.md)
 - [design-7: the JSON of a whole row in a view omitted added columns and kept old names](catalog/whole_row_json_in_view_design-7.md)
@@ -479,6 +496,7 @@
 - [Malformed binary numerics and arrays were accepted](clients/malformed_binary_values.md)
 - [Three leads: suspended portals, removed nodes, arrays of wide numerics](clients/portals_logins_numerics_orm-leads.md)
 - [clients-3, transactions-2: a prepared `SELECT *` returns values under other names](clients/prepared_column_names_clients-3.md)
+- [conduit-6: a prepared statement kept the functions of another search path](clients/prepared_names_in_another_zone_conduit-6.md)
 - [clients-19: the time literals of a prepared statement follow `SET TIME ZONE`](clients/prepared_time_literals_clients-19.md)
 - [`has_table_privilege` denied privileges that exist](clients/privilege_functions_clients-11.md)
 - [Finished portals, `DISCARD ALL` and `DEALLOCATE ALL` differed from PostgreSQL](clients/protocol_leads.md)
@@ -506,8 +524,10 @@
 - [operator-9: after one backup on a clock that was ahead, `--to-time` restored an older backup](transfer/backup_time_after_a_wrong_clock_operator-9.md)
 - [backups-15: a backup under a default role omitted roles and privileges](transfer/backup_with_default_role_backups-15.md)
 - [assumptions-6: a box default was cut at its first comma](transfer/box_default_truncated_assumptions-6.md)
+- [runbook-1: a restore bound a built-in call to a user's later overload](transfer/built_in_call_takes_overload_runbook-1.md)
 - [operator-7: U+FEFF was removed from a first value](transfer/byte_order_mark_operator-7.md)
 - [operator-3: `restore --table` reused a sequence whose cached values were restored ids](transfer/cached_values_of_a_shared_sequence_operator-3.md)
+- [N41: a restore leaves out definitions whose calls no longer bind](transfer/calls_that_no_longer_bind_N41.md)
 - [wire-7: a cancelled subscription statement committed, or left its slot](transfer/cancelled_subscription_statement_wire-7.md)
 - [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
@@ -532,10 +552,15 @@
 - [`import` took a complete dump for a truncated one](transfer/dump_without_settings_swaps-6.md)
 - [final-1: a partitioned table without partitions cancels the column lists of its siblings](transfer/empty_partition_cancels_column_list_final-1.md)
 - [backups-7: a table answered as empty at the start of a repository restore](transfer/empty_table_before_restore_backups-7.md)
+- [final-2: a table without partitions made CREATE SUBSCRIPTION fail](transfer/empty_table_refuses_subscription_final-2.md)
 - [backups-14: a repository restore gave a materialized view's rows other enum labels](transfer/enum_keys_of_a_view_backups-14.md)
 - [operator-9: `import` committed, and then exited with 1](transfer/failure_after_commit_operator-9.md)
 - [backups-17: a restore continued one whose table was gone, and restored nothing](transfer/finished_restore_state_backups-17.md)
+- [E9: the first row of a headerless CSV file became the header of a new table](transfer/first_row_of_text_E9.md)
 - [archive-4: `import` dropped a foreign key to a table with the name of an omitted function](transfer/foreign_key_taken_for_a_call_archive-4.md)
+- [conduit-5: rows kept the former name of a new label](transfer/former_label_accepted_conduit-5.md)
+- [runbook-10: `restore --table` refused an unchanged function of a backup of 0.3.0](transfer/function_of_an_earlier_backup_runbook-10.md)
+- [runbook-4: `restore --table` did not recognize an equal function](transfer/function_with_another_type_id_runbook-4.md)
 - [assumptions-2: a key with a generated column matched another row](transfer/generated_key_changes_wrong_row_assumptions-2.md)
 - [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)
 - [backups-4: an identity whose sequence had another type failed each restore](transfer/identity_sequence_type_backups-4.md)
@@ -550,12 +575,15 @@
 - [user-2: after `import` left out a function, its calls used another overload](transfer/import_rebinds_overload_user-2.md)
 - [operator-5: an import set a live sequence back](transfer/import_rewinds_a_sequence_operator-5.md)
 - [leads-4: import trimmed `bytea` and `json` values](transfer/import_trimmed_bytes_leads-4.md)
+- [`import` trimmed the labels of an enum](transfer/import_trims_enum_labels.md)
+- [runbook-6: an imported view changed its meaning beside a user's cast or overload](transfer/imported_casts_and_built_in_calls_runbook-6.md)
 - [access-6: imported views showed the rows that policies had hidden](transfer/imported_view_bypasses_policies_access-6.md)
 - [Two kinds of imported view gave other answers](transfer/imported_views_with_other_answers.md)
 - [assumptions-4: an incomplete listing restored an older backup](transfer/incomplete_listing_assumptions-4.md)
 - [N10: a parent by INHERITS lacked its children's rows](transfer/inherits_parent_N10.md)
 - [subscriptions-17: a NOT NULL constraint that is NOT VALID failed the copy](transfer/invalid_not_null_subscriptions-17.md)
 - [assumptions-5: a deleted duplicate replaced a live row](transfer/key_dropped_and_added_assumptions-5.md)
+- [backups-4: the name of a primary key failed a restore](transfer/key_name_in_use_backups-4.md)
 - [K59: a backup with a catalog above 16 MiB could not be restored](transfer/large_catalog_restore_K59.md)
 - [upgrades-9: `import` failed on a large table of a `pg_dump --inserts` file](transfer/large_dump_of_inserts_upgrades-9.md)
 - [stream-6: dropping the last partition failed a subscription](transfer/last_partition_dropped_stream-6.md)
@@ -566,8 +594,10 @@
 - [stream-2: the lock of an ignored table stopped a subscription](transfer/lock_of_ignored_table_stream-2.md)
 - [assumptions-16: each retry left a backend waiting for a lock](transfer/lock_wait_leaks_backends_assumptions-16.md)
 - [operator-8: the first row became the header](transfer/lost_first_row_operator-8.md)
+- [runbook-2: `restore --table` gave the star of a materialized view other columns](transfer/materialized_view_with_star_runbook-2.md)
 - [operator-12, leads-11: dumps were misread](transfer/misread_dumps_operator-12.md)
 - [subscriptions-16: a table could not take the schema and name of another](transfer/moved_table_key_name_subscriptions-16.md)
+- [conduit-8: a narrowed column and a renamed enum kept their local definitions](transfer/narrowed_column_keeps_type_conduit-8.md)
 - [subscriptions-10: a partition that was created, filled and truncated kept its rows](transfer/new_partition_truncated_subscriptions-10.md)
 - [wire-8: a slot that was created again after a failover was accepted](transfer/new_slot_after_failover_wire-8.md)
 - [subscriptions-14: a new table of a publication was not listed as ignored](transfer/new_table_not_listed_subscriptions-14.md)
@@ -579,6 +609,7 @@
 - [wire-6: a transaction that overlapped CREATE SUBSCRIPTION changed the subscribed table](transfer/overlapping_transaction_changes_table_wire-6.md)
 - [`restore` turned a role's own settings into its limits](transfer/own_settings_in_backups.md)
 - [repairs-2: a role's own setting lifted its limit when an old backup was restored](transfer/own_settings_in_old_backups_repairs-2.md)
+- [runbook-5: imported views bypassed row security if the dump had `SET SESSION AUTHORIZATION`](transfer/owners_by_session_authorization_runbook-5.md)
 - [leads-13: `restore` accepted a part of another backup](transfer/part_of_another_backup_leads-13.md)
 - [operator-1: a prefix of a Parquet file was committed](transfer/partial_parquet_commit_operator-1.md)
 - [N12: snapshots lacked a partition that was attached and detached again](transfer/partition_attached_and_detached_N12.md)
@@ -587,6 +618,7 @@
 - [subscriptions-9: a changed row filter of a partition caused no copy](transfer/partition_row_filter_ignored_subscriptions-9.md)
 - [leads-12, K69: tables of a dump were loaded in part](transfer/partly_loaded_dump_tables_leads-12.md)
 - [access-10: a password appeared in last_error and the log](transfer/password_in_last_error_access-10.md)
+- [runbook-7: an imported policy or function with `ONLY` saw the rows of all partitions](transfer/policy_reads_only_a_parent_runbook-7.md)
 - [A dumped primary key was cut at a parenthesis in a column name](transfer/primary_key_with_parenthesis_upgrades-4.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
 - [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)
@@ -602,6 +634,7 @@
 - [operator-13: a cluster without the schema `public` could not restore a table](transfer/restore_without_public_operator-13.md)
 - [backups-2: a restored function read the tables of its definer's schema](transfer/restored_function_path_backups-2.md)
 - [N8: backups reused a corrupt pack](transfer/reused_corrupt_pack_N8.md)
+- [A rolled-back DROP hid the rows of an attached partition](transfer/rolled_back_drop_hides_attach.md)
 - [assumptions-7: an update through a root without an identity failed](transfer/root_without_identity_assumptions-7.md)
 - [operator-2, operator-17, K25: types that did not hold the values](transfer/rounded_later_files_operator-2.md)
 - [operator-11: a logical `restore --table` rounded the rows of a materialized view](transfer/rounded_view_rows_operator-11.md)
@@ -610,6 +643,7 @@
 - [assumptions-11: a schedule replaced that of the same bucket on another server](transfer/schedules_of_two_servers_assumptions-11.md)
 - [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
+- [runbook-8: a backup stored a position that `setval` had lowered after its snapshot](transfer/sequence_set_after_the_snapshot_runbook-8.md)
 - [backups-9: a user's `setval` took the calls of a restore](transfer/setval_overload_backups-9.md)
 - [subscriptions-6: a source renamed the labels of other tables](transfer/shared_enum_label_renamed_subscriptions-6.md)
 - [stream-3: with many partitions, unrelated DDL raised the lag to 6 s](transfer/slow_read_of_many_partitions_stream-3.md)
@@ -626,10 +660,12 @@
 - [A message that failed had dropped a subscription](transfer/subscription_statement_in_failed_message.md)
 - [operator-3: day and month were swapped](transfer/swapped_day_and_month_operator-3.md)
 - [backups-10: `restore --table` added a check to the cluster's domain](transfer/table_restore_changes_domain_backups-10.md)
-- [final-3: `restore --table` misses a type in some spellings of a quoted body](transfer/table_restore_misses_type_final-3.md)
+- [runbook-3: `restore --table` dropped the grants on an identity's sequence and on a new schema](transfer/table_restore_drops_grants_runbook-3.md)
+- [final-3: `restore --table` missed a type in some spellings of a quoted body](transfer/table_restore_misses_type_final-3.md)
 - [backups-11: `restore --table` omitted what a function needs](transfer/table_restore_omits_sequence_backups-11.md)
 - [archive-3: `restore --table` was refused for a type that the table does not use](transfer/table_restore_selects_unused_type_archive-3.md)
 - [backups-16: `restore --table` failed for an owned sequence that no default uses](transfer/table_restore_unused_sequence_backups-16.md)
+- [conduit-4: a reader's temporary table made a subscription fail](transfer/temporary_table_replaces_enum_conduit-4.md)
 - [assumptions-8: transaction_timeout repeated a copy without end](transfer/transaction_timeout_repeats_copy_assumptions-8.md)
 - [subscriptions-1: the subscriber truncated another local table after a client's rename](transfer/truncate_of_other_local_table_subscriptions-1.md)
 - [assumptions-3: the copy had rows that the stream never changed](transfer/two_publications_stale_rows_assumptions-3.md)
@@ -642,6 +678,7 @@
 - [operator-6 (a, c): definitions that `restore` could not parse](transfer/unparsable_definitions_operator-6.md)
 - [operator-14 (a, b), K61: values that a backup could not restore](transfer/unrestorable_values_operator-14.md)
 - [archive-2: an omitted overload of a built-in function cost SQL functions and their checks](transfer/unused_omitted_overload_archive-2.md)
+- [archive-5: a `NOT VALID` check of a shared domain failed a logical `restore --table`](transfer/unvalidated_domain_check_archive-5.md)
 - [backups-13: a repository restore left out the definitions that an upgrade had kept](transfer/upgraded_definitions_in_a_repository_backups-13.md)
 - [leads-9: `--upsert` kept the older value](transfer/upsert_order_leads-9.md)
 - [answers-1: `--upsert` refused a file without a `NOT NULL` column](transfer/upsert_required_column_answers-1.md)
@@ -656,10 +693,12 @@
 ## Testing
 
 - [K9: raising terms at a barrier had no test](testing/barrier_test_K9.md)
+- [The manual of 0.3.0 contradicted itself, and made exceptions to the brief](testing/contradictions_and_exceptions_of_0_3_0.md)
 - [K10: five answers at 2 TB were too high](testing/higher_counts_at_scale_K10.md)
 - [The history check's clients moved to other nodes](testing/history_check_client_failover.md)
 - [SubscriptionFaultTest killed the node after its copy had committed](testing/kill_after_subscription_copy.md)
 - [Statements of the documents that contradicted each other](testing/promise_contradictions.md)
+- [RandomSubscriptionTest stalled once on an error of the source's decoder](testing/source_decoding_error_in_random_test.md)
 - [dialect-leads: sentences of the manual that were not true](testing/statements_of_the_manual_dialect-leads.md)
 - [A node shut down during a history check](testing/unexplained_shutdown.md)
 - [Twelve regression tests did not run](testing/unlisted_logic_tests.md)
