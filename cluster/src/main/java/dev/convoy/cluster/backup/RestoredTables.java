@@ -1,5 +1,7 @@
 package dev.convoy.cluster.backup;
 
+import dev.convoy.types.SqlType;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.convoy.cluster.IsolationLevel;
@@ -82,7 +84,7 @@ record RestoredTables(Gateway gateway, long restoreId, List<BackupCatalog.Table>
                 created.tableId(),
                 created.schema(),
                 created.name(),
-                created.columns(),
+                adoptTypes(created, stored.getColumnTypes()),
                 created.distribution(),
                 created.shardKey(),
                 created.primaryKey(),
@@ -91,7 +93,7 @@ record RestoredTables(Gateway gateway, long restoreId, List<BackupCatalog.Table>
                 created.primaryKeyName()),
             List.of());
     for (IndexState state : contents.listIndexes(created.tableId())) {
-      IndexDescriptor index = state.descriptor();
+      IndexDescriptor index = adoptIndexTypes(state.descriptor(), table);
       var _ =
           transaction.createIndex(
               table,
@@ -100,6 +102,30 @@ record RestoredTables(Gateway gateway, long restoreId, List<BackupCatalog.Table>
                   .orElse(index));
     }
     transaction.putEntry(CatalogMap.RESTORED_TABLES, table.tableId(), restoreId);
+  }
+
+  /**
+   * Returns the columns of {@code created} with {@code storedTypes}. The name of a type determines
+   * neither its stored form nor its collation: the bpchar of release 0.1.0 is {@link
+   * SqlType#TRIMMED_CHAR}. An enum keeps the id that it has in this cluster.
+   */
+  private static List<ColumnDescriptor> adoptTypes(
+      TableDescriptor created, List<SqlType> storedTypes) {
+    return Streams.zip(
+            created.columns().stream(),
+            storedTypes.stream(),
+            (column, storedType) ->
+                column.withType(
+                    storedType.getScalarType().enumType() == null
+                        ? storedType
+                        : storedType.withScalarType(column.type().getScalarType())))
+        .toList();
+  }
+
+  private static IndexDescriptor adoptIndexTypes(IndexDescriptor index, TableDescriptor table) {
+    List<SqlType> types = index.tableOrdinals().stream().map(table.getColumnTypes()::get).toList();
+    return index.withStorage(
+        index.tableId(), index.storage().withColumns(adoptTypes(index.storage(), types)));
   }
 
   /** The rows hold the sort keys of their enum labels. */
@@ -123,8 +149,8 @@ record RestoredTables(Gateway gateway, long restoreId, List<BackupCatalog.Table>
   }
 
   /**
-   * Types are compared by name, because a type that the restore has created has a new id. An
-   * invalid primary key is left out.
+   * Types are compared by name, because a type that the restore has created has a new id; {@link
+   * #adoptTypes} makes their stored forms equal. An invalid primary key is left out.
    */
   private static boolean hasSameLayout(TableDescriptor stored, TableDescriptor created) {
     return stored.getColumnTypes().toString().equals(created.getColumnTypes().toString())
