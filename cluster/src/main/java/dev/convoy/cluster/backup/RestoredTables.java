@@ -1,7 +1,5 @@
 package dev.convoy.cluster.backup;
 
-import dev.convoy.types.SqlType;
-import dev.convoy.plan.catalog.ColumnDescriptor;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.convoy.cluster.IsolationLevel;
@@ -15,12 +13,14 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.RestoreState;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.repository.BackupCatalog;
 import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,9 +1,11 @@
 package dev.convoy.cluster.membership;
 
+import com.google.common.collect.Comparators;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ public final class HistoryTracker {
   private volatile HistoryMark mark;
   private volatile boolean isMarkVerified;
   private volatile boolean isFirstProcess;
+  private volatile ClusterVersion clusterVersion = ClusterVersion.MIN_SUPPORTED;
   private LongFunction<Optional<Evidence>> copyReader = _ -> Optional.empty();
 
   public HistoryTracker(Evidence saved, TopologyHolder topology) {
@@ -54,6 +57,22 @@ public final class HistoryTracker {
 
   public Topology getTopology() {
     return topology.getTopology();
+  }
+
+  /**
+   * Returns the highest version that the cluster is known to have had, also if the metadata group
+   * has lost the entry that raised it.
+   */
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
+  }
+
+  public void recordClusterVersion(ClusterVersion version) {
+    if (!clusterVersion.isAtLeast(version)) {
+      synchronized (this) {
+        clusterVersion = Comparators.max(clusterVersion, version.requireKnown());
+      }
+    }
   }
 
   public HistoryMark getMark() {

@@ -3,6 +3,8 @@ package dev.convoy.cluster.membership;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     first
  * @param storedPositions see {@link HistoryTracker#getStoredPositions}
  * @param topology null if the receiver has reported that version
+ * @param clusterVersion see {@link HistoryTracker#getClusterVersion}; null below version 5
  */
 @Tag("PeerState")
 public record PeerState(
@@ -23,4 +26,5 @@ public record PeerState(
     ClusterKnowledge knowledge,
     Map<Integer, LogPosition> storedPositions,
     long topologyVersion,
-    @Nullable Topology topology) {}
+    @Nullable Topology topology,
+    @Appended @Nullable ClusterVersion clusterVersion) {}

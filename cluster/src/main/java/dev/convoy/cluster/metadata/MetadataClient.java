@@ -110,6 +110,7 @@ public final class MetadataClient {
         .thenApply(
             reply -> {
               clusterVersion = reply.update().clusterVersion();
+              history.recordClusterVersion(clusterVersion);
               return reply.update();
             });
   }

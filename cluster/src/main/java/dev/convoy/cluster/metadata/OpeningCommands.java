@@ -32,11 +32,14 @@ final class OpeningCommands {
             && known.hasNewerShardMapThan(topology)
             && hasSurvivingShard(known, topology, knowledge);
     List<MetadataCommand> commands = new ArrayList<>();
-    // No earlier build can run beside this one, so version 4 waits for no finalization.
-    ClusterVersion minVersion = ClusterVersion.V4;
+    // A lost entry may have raised the version. Version 4 waits for no finalization, since no
+    // earlier build can run beside this one.
+    ClusterVersion minVersion =
+        topology == null && known.version() == 0
+            ? ClusterVersion.LATEST
+            : history.getClusterVersion();
     if (topology == null) {
       // After an accepted loss of the whole log, the shards stay where they are.
-      minVersion = known.version() > 0 ? ClusterVersion.MIN_SUPPORTED : ClusterVersion.LATEST;
       commands.add(
           new MetadataCommand.Initialize(known.version() > 0 ? known : initialTopology.get()));
     }

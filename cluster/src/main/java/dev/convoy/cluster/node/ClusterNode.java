@@ -130,6 +130,7 @@ public final class ClusterNode implements Cluster {
     exchange =
         new PeerStateExchange(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
     history = exchange.getHistory();
+    history.recordClusterVersion(directory.getFormatVersion());
     metadata = new MetadataClient(leaders, nodeId, history);
     peers =
         new PeerDirectory(config.localNode(), transport, topology, exchange, directory, metadata);
@@ -190,6 +191,7 @@ public final class ClusterNode implements Cluster {
     health =
         new HealthTracker(host, gateway, heartbeats, topology, replicas, shardService, resources);
     gateway.addHeartbeatListener(health::recordClusterHealth);
+    gateway.addHeartbeatListener(_ -> history.recordClusterVersion(health.getClusterVersion()));
     groups = new GroupReconciler(nodeId, host, topology, gateway, metadata, health::isSuspect);
     commands =
         new RecoveryCommands(
@@ -303,7 +305,7 @@ public final class ClusterNode implements Cluster {
           shardService.checkDiskSpace();
           shardService.checkReservations();
         });
-    threads.repeat("format", TICK, () -> directory.raiseFormatVersion(health.getClusterVersion()));
+    threads.repeat("format", TICK, () -> directory.raiseFormatVersion(history.getClusterVersion()));
     threads.repeat(
         "placement",
         TICK,

@@ -108,6 +108,10 @@ public final class NodeDirectory implements AutoCloseable {
     return expected;
   }
 
+  synchronized ClusterVersion getFormatVersion() {
+    return new ClusterVersion(identity.formatVersion());
+  }
+
   /** Makes the builds that lack {@code version} refuse this directory before they read any log. */
   synchronized void raiseFormatVersion(ClusterVersion version) {
     if (version.number() > identity.formatVersion() && lockChannel.isOpen()) {

@@ -21,6 +21,7 @@ import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Node 1 is the metadata group, and returns to a backup. Node 2 has the shard, and keeps running.
@@ -66,6 +69,47 @@ final class AcceptedMetadataLossTest {
       loseMetadata();
 
       assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::commit);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheClusterVersionAfterLossOfTheWholeLog(boolean isSurvivorRestarted)
+      throws IOException {
+    Path identityFile = cluster.getDirectory(2).resolve("identity");
+    waitUntil(
+        "node 2 has saved the version",
+        () -> TestCluster.readFormatVersion(identityFile) == ClusterVersion.LATEST.number());
+    cluster.stop(1);
+    cluster.eraseDisk(1);
+    if (isSurvivorRestarted) {
+      cluster.stop(2);
+      cluster.start(2);
+    }
+    cluster.start(1);
+    cluster.acceptDataLoss(1);
+
+    assertThat(readClusterVersion()).isEqualTo(ClusterVersion.LATEST);
+  }
+
+  @Test
+  void keepsTheClusterVersionAfterLossOfTheFinalization() throws IOException {
+    cluster.resetToClusterVersion4();
+    cluster.stop(1);
+    cluster.backUpDisk(1);
+    cluster.start(1);
+    cluster.waitUntilUp();
+    waitUntil(
+        "the upgrade is finalized",
+        () -> catchThrowable(cluster.getNode(2)::finalizeUpgrade) == null);
+    loseMetadata();
+
+    assertThat(readClusterVersion()).isEqualTo(ClusterVersion.LATEST);
+  }
+
+  private ClusterVersion readClusterVersion() {
+    try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
+      return snapshot.getClusterVersion();
     }
   }
 

@@ -17,6 +17,7 @@ import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataUpdate;
+import dev.convoy.cluster.node.NodeDirectoryTest.Identity;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
@@ -27,6 +28,7 @@ import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.cluster.shard.ShardState;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.ScanRequest;
@@ -37,10 +39,12 @@ import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -332,17 +336,33 @@ final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Erases the only metadata member, node 1, of a cluster without tables. The new log starts at the
-   * cluster version of release 0.3.0, in a new era.
+   * Erases the only metadata member, node 1, of a cluster without tables, and lowers the format of
+   * the other directories. The new log starts at the cluster version of release 0.3.0, in a new
+   * era.
    */
   void resetToClusterVersion4() throws IOException {
-    stop(1);
+    int[] nodeIds = members.keySet().stream().mapToInt(Integer::intValue).toArray();
+    stop(nodeIds);
+    for (int nodeId : nodeIds) {
+      DurableFiles.writeFile(
+          getDirectory(nodeId).resolve("identity"),
+          RecordCodec.encode(new Identity(ClusterVersion.V4.number(), nodeId)));
+    }
     eraseDisk(1);
-    start(1);
+    start(nodeIds);
     acceptDataLoss(1);
     var _ = LossResult.awaitRecovery(this);
     try (Snapshot snapshot = getNode(1).acquireSnapshot()) {
       assertThat(snapshot.getClusterVersion()).isEqualTo(ClusterVersion.V4);
+    }
+  }
+
+  static int readFormatVersion(Path identityFile) {
+    try {
+      return RecordCodec.decode(DurableFiles.readFile(identityFile).orElseThrow(), Identity.class)
+          .formatVersion();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

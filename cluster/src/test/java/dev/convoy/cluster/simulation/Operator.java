@@ -45,7 +45,7 @@ final class Operator {
                 peer ->
                     peer.exchange.mergePeerState(
                         process.nodeId,
-                        new PeerState(1, List.of(), retirement, Map.of(), 0, null)));
+                        new PeerState(1, List.of(), retirement, Map.of(), 0, null, null)));
           } else {
             process.history.abandonNode(lostId);
             contactAllNodes(process).forEach(NodeProcess::saveEvidence);
