@@ -130,6 +130,55 @@ class ViewMeaningTest {
     client.assertFails("0A000", "CREATE OR REPLACE VIEW meaning_source AS TABLE meaning_rates");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(m) FROM (SELECT %s m FROM meaning_rates s GROUP BY ROLLUP (id, %s)) z",
+        "SELECT %s FROM meaning_rates s GROUP BY %s",
+        "SELECT DISTINCT %2$s FROM meaning_rates s ORDER BY %2$s",
+        "SELECT DISTINCT ON (%1$s) id FROM meaning_rates s ORDER BY %1$s"
+      })
+  void printsEqualSubqueriesAlike(String query) throws SQLException {
+    for (String qualifier : List.of("l", "meaning_lanes", "public.meaning_lanes")) {
+      String subquery =
+          "(SELECT max(%sdistance) FROM meaning_lanes%s WHERE %sid = s.id AND %sprice > 0)";
+      String alias = qualifier.equals("l") ? " l" : "";
+      client.execute(
+          "CREATE VIEW meaning_view AS "
+              + query.formatted(
+                  subquery.formatted(qualifier + ".", alias, qualifier + ".", "s."),
+                  subquery.formatted("", alias, "", "")));
+      client.execute("SAVEPOINT view");
+      List<String> expected = client.queryRows("TABLE meaning_view");
+      for (List<String> changes :
+          List.of(
+              List.of("RENAME TO s"),
+              List.of("ADD price integer", "RENAME id TO code", "RENAME TO meaning_routes"),
+              List.of("RENAME id TO code", "RENAME distance TO id"),
+              List.of("RENAME distance TO price"))) {
+        for (String change : changes) {
+          client.execute("ALTER TABLE meaning_lanes " + change);
+          String definition = client.queryValue("SELECT pg_get_viewdef('meaning_view')");
+          assertThat(client.queryRows(definition)).as(definition).isEqualTo(expected);
+        }
+        client.execute("ROLLBACK TO view");
+      }
+      client.execute("ROLLBACK TO tables");
+    }
+  }
+
+  @Test
+  void keepsTheSchemaOfAStarBelowAnAliasWithItsTableName() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_view AS
+        SELECT (SELECT public.meaning_lanes.*::text FROM (SELECT 0, 0) meaning_lanes) AS lane
+        FROM meaning_lanes, meaning_rates;
+        ALTER TABLE meaning_rates RENAME TO meaning_prices""");
+    String definition = client.queryValue("SELECT pg_get_viewdef('meaning_view')");
+    assertThat(client.queryValue(definition)).as(definition).isEqualTo("(1,10)");
+  }
+
   @Test
   void qualifiesATableThatIsRenamedToTheNameOfAWithQuery() throws SQLException {
     client.execute(

@@ -59,6 +59,7 @@ final class FromItemRenamer {
   private final QueryRenamer query;
   private final TablePrimaryContext item;
   private final RelationChange change;
+  private final List<TablePrimaryContext> equivalentItems;
   private final SelectContext owner;
   private final String qualifier;
   private final List<String> aliases;
@@ -84,6 +85,7 @@ final class FromItemRenamer {
     this.query = query;
     this.item = item;
     this.change = change;
+    equivalentItems = query.listEquivalentItems(item);
     owner = getOwner(item);
     qualifier = getQualifier(item);
     aliases = item.alias() == null ? List.of() : Lexemes.getNames(item.alias().identifierList());
@@ -96,10 +98,10 @@ final class FromItemRenamer {
               ? aliases.get(oldOrdinal)
               : change.columnNames().get(newNames.size());
       if (oldOrdinal < 0
-          && (!listBareNames(name::equals).isEmpty()
+          && (hasEquivalentBareName(name::equals)
               || hasJoinByName(name::equals)
               || aliases.contains(name))) {
-        name = query.createUnusedName(name);
+        name = query.createSharedName(item, newNames.size(), name);
         hidesAddedColumn = true;
       }
       newNames.add(name);
@@ -138,7 +140,7 @@ final class FromItemRenamer {
                     && QueryScopes.listAliasedJoins(item).isEmpty()
                 ? newNames.get(ordinal)
                 : oldOrdinal < 0
-                    ? query.createUnusedName(newNames.get(ordinal))
+                    ? query.createSharedName(item, ordinal, newNames.get(ordinal))
                     : oldNames.get(oldOrdinal));
       }
     }
@@ -147,8 +149,8 @@ final class FromItemRenamer {
             ? prefix + "*"
             : formatColumns(change, prefix, newNames, oldNames);
     for (NameContext name : qualifiedNames) {
-      if (name.STAR() != null) {
-        query.replaceNode(name, isExpanded(name) ? starList : prefix + "*");
+      if (name.STAR() != null && isExpanded(name) && !starList.equals(prefix + "*")) {
+        query.replaceNode(name, starList);
       } else if (!alias.equals(qualifier) || (getParts(name).size() > 2 && losesSchema())) {
         query.replaceNode(name, prefix + name.getStop().getText());
       }
@@ -241,7 +243,9 @@ final class FromItemRenamer {
 
   private String chooseAlias() {
     boolean needsSchema =
-        qualifiedNames.stream().anyMatch(name -> getParts(name).size() > 2)
+        (equivalentItems.size() > 1 ? query.names : qualifiedNames).stream()
+                .map(name -> getParts(name).reversed())
+                .anyMatch(parts -> parts.size() > 2 && parts.get(1).equals(qualifier))
             || listItems(owner).stream()
                     .filter(other -> getQualifier(other).equals(qualifier))
                     .count()
@@ -249,8 +253,8 @@ final class FromItemRenamer {
     boolean keepsQualifier =
         item.alias() != null
             || !listBareNames(qualifier::equals).isEmpty()
-            || (change.newName().name().equals(qualifier) && !(needsSchema && losesSchema()));
-    return keepsQualifier ? qualifier : query.createUnusedName(change.newName().name());
+            || ((change.newName().name().equals(qualifier) || hasEquivalentBareName(qualifier::equals)) && !(needsSchema && losesSchema()));
+    return keepsQualifier ? qualifier : query.createSharedName(item, -1, change.newName().name());
   }
 
   private Strategy chooseStrategy() {
@@ -339,15 +343,23 @@ final class FromItemRenamer {
    * level.
    */
   private boolean canRenameReferences() {
-    return listBareNames(unknownNames::contains).isEmpty()
+    return !hasEquivalentBareName(unknownNames::contains)
         && Set.copyOf(newNames).size() == newNames.size()
         && !hasJoinByName(
             name -> unknownNames.contains(name) || newNamesByOldName.containsKey(name))
-        && listRenamedBareNames().stream()
+        && equivalentItems.stream().allMatch(this::canRenameBareNames);
+  }
+
+  private boolean canRenameBareNames(TablePrimaryContext other) {
+    return listBareNames(other, newNamesByOldName::containsKey).stream()
             .allMatch(
                 name ->
-                    listVisibleItems(name).getFirst().contains(item)
+                    listVisibleItems(name).getFirst().contains(other)
                         && (isResultColumn(name) || !mayBeResultColumn(name)));
+  }
+
+  private boolean hasEquivalentBareName(Predicate<String> filter) {
+    return equivalentItems.stream().anyMatch(other -> !listBareNames(other, filter).isEmpty());
   }
 
   private List<NameContext> listRenamedBareNames() {
@@ -356,12 +368,16 @@ final class FromItemRenamer {
 
   /** Returns the names without a qualifier at which this item is visible. */
   private List<NameContext> listBareNames(Predicate<String> filter) {
+    return listBareNames(item, filter);
+  }
+
+  private List<NameContext> listBareNames(TablePrimaryContext other, Predicate<String> filter) {
     return query.names.stream()
         .filter(
             name ->
                 name.getChildCount() == 1
                     && filter.test(Lexemes.getName(name))
-                    && listVisibleItems(name).stream().anyMatch(level -> level.contains(item)))
+                    && listVisibleItems(name).stream().anyMatch(level -> level.contains(other)))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.parser;
 
+import org.jspecify.annotations.Nullable;
 import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 
 import dev.convoy.parser.grammar.PostgresParser;
@@ -59,6 +60,14 @@ public final class QueryRenamer {
       new TreeMap<>(
           Comparator.<Interval>comparingInt(range -> range.a).thenComparingInt(range -> range.b));
 
+  private final Map<TablePrimaryContext, List<TablePrimaryContext>> equivalentItems = new HashMap<>();
+  private final Map<SharedNameKey, String> sharedNames = new HashMap<>();
+
+  private record ItemKey(String schema, String name, @Nullable String alias, List<String> columnAliases, int itemIndex) {}
+
+  /** {@code ordinal} is that of a column of {@code item}, or -1 for its alias. */
+  private record SharedNameKey(TablePrimaryContext item, int ordinal, String prefix) {}
+
   private QueryRenamer(String sql) {
     List<CommonToken> tokens = new StatementTokenizer(sql).readStatement();
     tokens.forEach(token -> usedNames.add(Lexemes.getTokenName(token)));
@@ -83,6 +92,7 @@ public final class QueryRenamer {
                       : change)
           .ifPresent(change -> renamer.addRelation(name, change));
     }
+    renamer.findEquivalentItems();
     renamer.changes.values().forEach(change -> renamer.usedNames.addAll(change.columnNames()));
     Map<TablePrimaryContext, String> starLists = new HashMap<>();
     renamer.changes.forEach(
@@ -197,6 +207,42 @@ public final class QueryRenamer {
           .ifPresent(
               change -> replaceNode(literal, "'" + formatName(change).replace("'", "''") + "'"));
     }
+  }
+
+  /**
+   * Returns {@code item}, and the items that may have its position in an equal subquery. GROUP BY
+   * and DISTINCT match subqueries with each other, so all these must be rewritten in the same way,
+   * even if only some qualify their columns.
+   */
+  List<TablePrimaryContext> listEquivalentItems(TablePrimaryContext item) {
+    return equivalentItems.getOrDefault(item, List.of(item));
+  }
+
+  private void findEquivalentItems() {
+    if (!usedNames.contains("group") && !usedNames.contains("distinct")) {
+      return;
+    }
+    Map<ItemKey, List<TablePrimaryContext>> itemsByKey = new HashMap<>();
+    changes.forEach(
+        (item, change) -> {
+          ItemKey key =
+              new ItemKey(
+                  change.schema(),
+                  change.newName().name(),
+                  item.alias() == null ? null : QueryScopes.getQualifier(item),
+                  item.alias() == null ? List.of() : Lexemes.getNames(item.alias().identifierList()),
+                  QueryScopes.listItems(QueryScopes.getOwner(item)).indexOf(item));
+          List<TablePrimaryContext> items = itemsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+          items.add(item);
+          equivalentItems.put(item, items);
+        });
+  }
+
+  /** As {@link #createUnusedName}, with one result for all equivalent items. */
+  String createSharedName(TablePrimaryContext item, int ordinal, String prefix) {
+    return sharedNames.computeIfAbsent(
+        new SharedNameKey(listEquivalentItems(item).getFirst(), ordinal, prefix),
+        _ -> createUnusedName(prefix));
   }
 
   /** Returns {@code prefix}, with a number if the query already has that name. */
