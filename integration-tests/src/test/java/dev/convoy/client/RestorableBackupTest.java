@@ -89,6 +89,62 @@ final class RestorableBackupTest {
         .containsExactly("bigint", "smallint");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void reusesNoObjectOfAnUntrustedOwner(String kind) throws SQLException {
+    String objects =
+        """
+        CREATE ROLE author; CREATE ROLE analyst; CREATE TYPE state AS ENUM ('open'); CREATE DOMAIN code AS text;
+        CREATE FUNCTION is_visible(s state, c code) RETURNS boolean RETURN c = 'a';
+        ALTER FUNCTION is_visible OWNER TO author;""";
+    takeBackup(
+        kind,
+        objects
+            + "CREATE TABLE lanes (s state, c code); CREATE POLICY visible ON lanes USING (is_visible(s, c))");
+    restored.execute(objects);
+    for (String object : List.of("TYPE state", "DOMAIN code", "FUNCTION is_visible")) {
+      restored.execute("ALTER " + object + " OWNER TO analyst");
+      CommandResult result = restoreBackup(kind, "--table=lanes");
+      assertThat(result.output()).contains("belongs to the role analyst");
+      assertThat(result.exitStatus()).isEqualTo(1);
+      assertThat(restored.queryRows("SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
+          .isEmpty();
+      restored.execute("ALTER " + object + " OWNER TO convoy");
+    }
+    restored.execute("ALTER FUNCTION is_visible OWNER TO author");
+    restoreBackup(kind, "--table=lanes").getCheckedOutput();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsThePoliciesBelowAViewInTheBackupOfAnotherRole(boolean hasOwner) throws SQLException {
+    original.execute(
+        """
+        CREATE ROLE archivist LOGIN BYPASSRLS IN ROLE pg_read_all_data; CREATE ROLE clerk;
+        CREATE TABLE lanes AS SELECT generate_series(1, 2) AS id; GRANT SELECT ON lanes TO clerk;
+        CREATE POLICY visible ON lanes USING (id = 1); ALTER TABLE lanes ENABLE ROW LEVEL SECURITY;
+        CREATE VIEW own_lanes AS TABLE lanes; ALTER VIEW own_lanes OWNER TO clerk;
+        CREATE VIEW all_lanes AS TABLE lanes;
+        CREATE VIEW constants AS SELECT 1 AS id; ALTER VIEW constants OWNER TO clerk;
+        CREATE MATERIALIZED VIEW copied_lanes AS TABLE lanes WITH NO DATA;
+        ALTER MATERIALIZED VIEW copied_lanes OWNER TO clerk; REFRESH MATERIALIZED VIEW copied_lanes""");
+    runCommand(source, "backup", LOGICAL, backup, "--user=archivist").getCheckedOutput();
+    if (hasOwner) {
+      restored.execute("CREATE ROLE clerk");
+      restoreBackup(LOGICAL).getCheckedOutput();
+      restored.execute("GRANT SELECT ON lanes TO clerk; REFRESH MATERIALIZED VIEW copied_lanes");
+      assertThat(restored.queryRows("TABLE own_lanes")).containsExactly("1");
+    } else {
+      CommandResult result = restoreBackup(LOGICAL);
+      assertThat(result.exitStatus()).isEqualTo(3);
+      assertThat(result.output()).contains("own_lanes", "\"copied_lanes\" OWNER TO");
+      restored.assertFails("42P01", "TABLE own_lanes");
+    }
+    assertThat(restored.queryRows("TABLE copied_lanes")).containsExactly("1");
+    assertThat(restored.queryRows("TABLE all_lanes")).hasSize(2);
+    assertThat(restored.queryRows("TABLE constants")).containsExactly("1");
+  }
+
   @Test
   void repairsTheSequencesOfAnEarlierRelease() throws Exception {
     takeBackup(

@@ -229,6 +229,9 @@ public final class BackupCommand implements Callable<Integer> {
         }
       }
     }
+    if (!client.isSuperuser()) {
+      definitions.addAll(ViewOwners.listOwnerDefinitions(client, definitions));
+    }
     return storePlan(new BackupManifest(snapshotId, version, definitions, parts));
   }
 

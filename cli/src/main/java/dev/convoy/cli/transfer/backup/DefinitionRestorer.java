@@ -1,5 +1,6 @@
 package dev.convoy.cli.transfer.backup;
 
+import com.google.common.collect.Maps;
 import static dev.convoy.cli.transfer.backup.RestoreSteps.CHECK_KIND;
 import static dev.convoy.cli.transfer.backup.RestoreSteps.DEFAULT_KIND;
 import static dev.convoy.cli.transfer.backup.RestoreSteps.DOMAIN_CHECK_KIND;
@@ -55,6 +56,8 @@ final class DefinitionRestorer {
   private static final Pattern MISSING_ROLE = Pattern.compile(SqlState.UNDEFINED_OBJECT.getCode());
   private static final Pattern MISSING_ROLE_OR_PRIVILEGE =
       Pattern.compile(MISSING_ROLE + "|" + SqlState.INSUFFICIENT_PRIVILEGE.getCode());
+  private static final Pattern INVALID_OWNED_VIEW =
+      Pattern.compile(INVALID_DEFINITION + "|" + MISSING_ROLE_OR_PRIVILEGE);
   private static final Pattern FAILED_CHECK =
       Pattern.compile(INVALID_DEFINITION + "|42710|" + SqlState.CHECK_VIOLATION.getCode());
 
@@ -69,6 +72,7 @@ final class DefinitionRestorer {
   private final TableMarker marker;
   private final CallQualifier qualifier;
   private final Set<String> loadedLabels;
+  private final Map<String, Definition> viewOwnersByLabel;
 
   /** The tables of the open transaction that will get rows. */
   private final List<String> unmarkedLabels = new ArrayList<>();
@@ -103,6 +107,10 @@ final class DefinitionRestorer {
     loadedLabels = Set.copyOf(source.tableLabels());
     DefinitionSelector selector = new DefinitionSelector(definitions);
     steps = RestoreSteps.listSteps(definitions);
+    viewOwnersByLabel =
+        Maps.uniqueIndex(
+            steps.stream().filter(step -> step.kind().equals(ViewOwners.KIND)).toList(),
+            Definition::table);
     selectedLabels = selector.selectLabels(tableNames);
     sharedObjects = selector.listSharedObjects(selectedLabels);
     sourceColumns = new SourceColumnChecker(definitions);
@@ -124,7 +132,7 @@ final class DefinitionRestorer {
     Optional<Integer> nextIndex = progress.findNextStepIndex(client);
     if (nextIndex.isEmpty()) {
       for (Definition object : sharedObjects) {
-        if (SharedObjects.tryReuse(client, object)) {
+        if (SharedObjects.tryReuse(client, object, steps)) {
           progress.insertEntry(client, EntryKind.REUSED_OBJECT, object.table());
         }
       }
@@ -275,6 +283,11 @@ final class DefinitionRestorer {
       }
       case "privileges" -> grantPrivileges(client, step, MISSING_ROLE);
       case Definition.OMISSION_KIND -> omissions.add(step.sql());
+      case ViewOwners.KIND -> {
+        if (!isOmitted(step.table())) {
+          runOptionalStatement(client, step.sql(), MISSING_ROLE_OR_PRIVILEGE);
+        }
+      }
       case CHECK_KIND -> addCheck(client, step);
       case "policy" -> runOptionalStatement(client, step.sql(), FAILED_CHECK);
       case Definition.REFRESH_KIND -> {
@@ -373,7 +386,11 @@ final class DefinitionRestorer {
         return Optional.of("the function " + failed.table() + " is left out");
       }
     }
-    return findFailure(client, step.sql(), INVALID_DEFINITION);
+    // A view exists only with the owner under whose policies it reads.
+    Definition owner = step.kind().equals("view") ? viewOwnersByLabel.get(step.table()) : null;
+    return owner == null
+        ? findFailure(client, step.sql(), INVALID_DEFINITION)
+        : findFailure(client, step.sql() + "; " + owner.sql(), INVALID_OWNED_VIEW);
   }
 
   private void grantPrivileges(Client client, Definition step, Pattern toleratedStates)

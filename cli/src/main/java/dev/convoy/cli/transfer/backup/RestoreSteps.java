@@ -63,6 +63,7 @@ final class RestoreSteps {
           CHECK_KIND,
           "row security",
           "policy",
+          ViewOwners.KIND,
           FORCED_SECURITY_KIND ->
           Phase.RULES;
       default -> Phase.OBJECTS;

@@ -31,7 +31,7 @@ final class SharedObjects {
   /**
    * Returns false if the cluster lacks the object, and raises 42710 if it has an incompatible one.
    */
-  static boolean tryReuse(Client client, BackupManifest.Definition stored) throws SQLException {
+  static boolean tryReuse(Client client, BackupManifest.Definition stored, List<BackupManifest.Definition> definitions) throws SQLException {
     TableLabel label = TableLabel.parse(stored.table());
     // The name of a function has the ids of its parameter types, which differ between clusters.
     List<List<String>> rows =
@@ -47,6 +47,9 @@ final class SharedObjects {
           "%s %s exists, but is incompatible with that of the backup; rename it, or move it to another schema. The backup has: %s"
               .formatted(stored.kind(), label, stored.sql()),
           SqlState.DUPLICATE_OBJECT.getCode());
+    }
+    if (!rows.isEmpty() && stored.isTypeOrFunction()) {
+      SharedObjectOwners.requireTrustedOwner(client, stored, definitions);
     }
     if (!rows.isEmpty() && stored.kind().equals("sequence")) {
       // The values that the nodes have cached may be those of restored rows.
