@@ -394,8 +394,11 @@ final class RestorableBackupTest {
         ALTER TABLE bills OWNER TO portal; ALTER TABLE bills ENABLE ROW LEVEL SECURITY;
         ALTER TABLE bills FORCE ROW LEVEL SECURITY""");
     failRestore(LOGICAL, "part-1.copy.gz");
+    restored.execute("SET convoy.restore_mode = on");
     assertThat(restored.queryValue("SELECT count(*) FROM bills")).isEqualTo("10");
     try (SqlClient owner = target.connectAs(1, "portal")) {
+      owner.assertFails("55000", "TABLE bills");
+      owner.execute("SET convoy.restore_mode = on");
       assertThat(owner.queryRows("TABLE bills")).isEmpty();
     }
     restored.execute("DELETE FROM bills WHERE id = 1");

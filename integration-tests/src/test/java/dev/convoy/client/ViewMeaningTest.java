@@ -180,6 +180,22 @@ class ViewMeaningTest {
   }
 
   @Test
+  void renamesAWholeRowWhoseTableAnInnerAliasWouldHide() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_view AS
+        SELECT s.meaning_lanes, d, (SELECT meaning_lanes FROM (SELECT 7 AS meaning_lanes) c, public.meaning_lanes) AS c
+        FROM (SELECT meaning_lanes::text,
+            (SELECT public.meaning_lanes.distance || meaning_lanes::text FROM (SELECT 0 AS distance) meaning_lanes) AS d
+          FROM meaning_lanes) s;
+        ALTER TABLE meaning_lanes RENAME id TO code""");
+    for (String query :
+        List.of("TABLE meaning_view", client.queryValue("SELECT pg_get_viewdef('meaning_view')"))) {
+      assertThat(client.queryValue(query)).as(query).isEqualTo("(1,10)|10(0)|7");
+    }
+  }
+
+  @Test
   void qualifiesATableThatIsRenamedToTheNameOfAWithQuery() throws SQLException {
     client.execute(
         """

@@ -161,18 +161,38 @@ final class FromItemRenamer {
               listRenamedBareNames().stream().filter(name -> !isResultColumn(name)))
           .forEach(name -> renameReference(name, prefix));
     }
+    if (!alias.equals(qualifier)) {
+      listBareNames(qualifier::equals).stream()
+          .filter(this::isRowReference)
+          .forEach(name -> replaceReference(name, quoteIdentifier(alias)));
+    }
     replaceItem(strategy, alias);
     return starList;
   }
 
   private void renameReference(NameContext name, String prefix) {
-    String oldName = getParts(name).getLast();
-    String newName = newNamesByOldName.get(oldName);
+    String newName = newNamesByOldName.get(getParts(name).getLast());
     if (newName != null) {
-      query.replaceNode(name, prefix + quoteIdentifier(newName));
-      Optional.ofNullable(findNamedItem(name))
-          .ifPresent(selectItem -> query.appendText(selectItem, " AS " + quoteIdentifier(oldName)));
+      replaceReference(name, prefix + quoteIdentifier(newName));
     }
+  }
+
+  /** Keeps the name of a result column that is called as {@code name}. */
+  private void replaceReference(NameContext name, String sql) {
+    String oldName = getParts(name).getLast();
+    query.replaceNode(name, sql);
+    Optional.ofNullable(findNamedItem(name))
+        .ifPresent(selectItem -> query.appendText(selectItem, " AS " + quoteIdentifier(oldName)));
+  }
+
+  /** Returns whether the bare {@code name} denotes this item, as no known column has that name. */
+  private boolean isRowReference(NameContext name) {
+    JoinStarExpander expander = new JoinStarExpander(query, Map.of());
+    return isQualifiedAt(name, null)
+        && !isResultColumn(name)
+        && listVisibleItems(name).stream()
+            .flatMap(List::stream)
+            .noneMatch(other -> expander.listItemNames(other).contains(qualifier));
   }
 
   private void replaceItem(Strategy strategy, String alias) {
@@ -243,17 +263,23 @@ final class FromItemRenamer {
 
   private String chooseAlias() {
     boolean needsSchema =
-        (equivalentItems.size() > 1 ? query.names : qualifiedNames).stream()
-                .map(name -> getParts(name).reversed())
-                .anyMatch(parts -> parts.size() > 2 && parts.get(1).equals(qualifier))
+        (equivalentItems.size() > 1 ? query.names : qualifiedNames)
+                .stream()
+                    .map(name -> getParts(name).reversed())
+                    .anyMatch(parts -> parts.size() > 2 && parts.get(1).equals(qualifier))
             || listItems(owner).stream()
                     .filter(other -> getQualifier(other).equals(qualifier))
                     .count()
                 > 1;
+    // Without its schema, such a name would denote an inner item.
+    boolean isHidden =
+        losesSchema() && qualifiedNames.stream().anyMatch(name -> !isQualifiedAt(name, null));
     boolean keepsQualifier =
         item.alias() != null
-            || !listBareNames(qualifier::equals).isEmpty()
-            || ((change.newName().name().equals(qualifier) || hasEquivalentBareName(qualifier::equals)) && !(needsSchema && losesSchema()));
+            || (!listBareNames(qualifier::equals).isEmpty() && !isHidden)
+            || ((change.newName().name().equals(qualifier)
+                    || hasEquivalentBareName(qualifier::equals))
+                && !(needsSchema && losesSchema()));
     return keepsQualifier ? qualifier : query.createSharedName(item, -1, change.newName().name());
   }
 
@@ -352,10 +378,10 @@ final class FromItemRenamer {
 
   private boolean canRenameBareNames(TablePrimaryContext other) {
     return listBareNames(other, newNamesByOldName::containsKey).stream()
-            .allMatch(
-                name ->
-                    listVisibleItems(name).getFirst().contains(other)
-                        && (isResultColumn(name) || !mayBeResultColumn(name)));
+        .allMatch(
+            name ->
+                listVisibleItems(name).getFirst().contains(other)
+                    && (isResultColumn(name) || !mayBeResultColumn(name)));
   }
 
   private boolean hasEquivalentBareName(Predicate<String> filter) {

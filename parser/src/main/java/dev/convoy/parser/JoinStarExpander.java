@@ -179,7 +179,7 @@ final class JoinStarExpander {
         .toList();
   }
 
-  private List<String> listItemNames(TablePrimaryContext item) {
+  List<String> listItemNames(TablePrimaryContext item) {
     List<String> names = List.of(UNKNOWN_COLUMNS);
     if (item.tableReference() != null) {
       names = listNames(createNestedExpander().expandReference(item.tableReference(), true));

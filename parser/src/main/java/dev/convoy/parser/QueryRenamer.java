@@ -1,6 +1,5 @@
 package dev.convoy.parser;
 
-import org.jspecify.annotations.Nullable;
 import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 
 import dev.convoy.parser.grammar.PostgresParser;
@@ -33,6 +32,7 @@ import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.Interval;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a query for relations that have been renamed, or whose columns have been renamed, added
@@ -60,10 +60,16 @@ public final class QueryRenamer {
       new TreeMap<>(
           Comparator.<Interval>comparingInt(range -> range.a).thenComparingInt(range -> range.b));
 
-  private final Map<TablePrimaryContext, List<TablePrimaryContext>> equivalentItems = new HashMap<>();
+  private final Map<TablePrimaryContext, List<TablePrimaryContext>> equivalentItems =
+      new HashMap<>();
   private final Map<SharedNameKey, String> sharedNames = new HashMap<>();
 
-  private record ItemKey(String schema, String name, @Nullable String alias, List<String> columnAliases, int itemIndex) {}
+  private record ItemKey(
+      String schema,
+      String name,
+      @Nullable String alias,
+      List<String> columnAliases,
+      int itemIndex) {}
 
   /** {@code ordinal} is that of a column of {@code item}, or -1 for its alias. */
   private record SharedNameKey(TablePrimaryContext item, int ordinal, String prefix) {}
@@ -230,7 +236,9 @@ public final class QueryRenamer {
                   change.schema(),
                   change.newName().name(),
                   item.alias() == null ? null : QueryScopes.getQualifier(item),
-                  item.alias() == null ? List.of() : Lexemes.getNames(item.alias().identifierList()),
+                  item.alias() == null
+                      ? List.of()
+                      : Lexemes.getNames(item.alias().identifierList()),
                   QueryScopes.listItems(QueryScopes.getOwner(item)).indexOf(item));
           List<TablePrimaryContext> items = itemsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
           items.add(item);

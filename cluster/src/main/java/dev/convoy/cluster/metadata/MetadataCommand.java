@@ -92,9 +92,9 @@ public sealed interface MetadataCommand {
    * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
    * @param registrationNumber the highest that the leader's node has heard of; if it is null, a new
    *     era skips fewer numbers
-   * @param minClusterVersion the version of a new log, else 4, which needs no finalization. It
-   *     takes effect first. An entry of its own before this one would count as part of the previous
-   *     term's history.
+   * @param minClusterVersion the version of a new cluster, else the highest that the leader knows.
+   *     It takes effect first. An entry of its own before this one would count as part of the
+   *     previous term's history.
    * @param knownTopology the newest that the leader's node has seen, if its shard map is newer than
    *     the log's. An accepted loss continues with that map.
    */

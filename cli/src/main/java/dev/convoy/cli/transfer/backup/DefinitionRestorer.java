@@ -1,6 +1,5 @@
 package dev.convoy.cli.transfer.backup;
 
-import com.google.common.collect.Maps;
 import static dev.convoy.cli.transfer.backup.RestoreSteps.CHECK_KIND;
 import static dev.convoy.cli.transfer.backup.RestoreSteps.DEFAULT_KIND;
 import static dev.convoy.cli.transfer.backup.RestoreSteps.DOMAIN_CHECK_KIND;
@@ -10,6 +9,7 @@ import static dev.convoy.cli.transfer.backup.StatementRunner.findFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import dev.convoy.cli.migration.BackupMigration;
 import dev.convoy.cli.migration.SequenceUpgrade;
 import dev.convoy.cli.transfer.backup.RestoreProgress.EntryKind;

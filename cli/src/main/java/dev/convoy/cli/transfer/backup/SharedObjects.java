@@ -31,7 +31,9 @@ final class SharedObjects {
   /**
    * Returns false if the cluster lacks the object, and raises 42710 if it has an incompatible one.
    */
-  static boolean tryReuse(Client client, BackupManifest.Definition stored, List<BackupManifest.Definition> definitions) throws SQLException {
+  static boolean tryReuse(
+      Client client, BackupManifest.Definition stored, List<BackupManifest.Definition> definitions)
+      throws SQLException {
     TableLabel label = TableLabel.parse(stored.table());
     // The name of a function has the ids of its parameter types, which differ between clusters.
     List<List<String>> rows =
