@@ -2,7 +2,9 @@ package dev.convoy.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.SqlClient;
 import java.io.IOException;
+import java.sql.SQLException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -10,6 +12,41 @@ import org.junit.jupiter.params.provider.CsvSource;
  * An untyped parameter that is cast to a domain is a value of that domain, and is not truncated.
  */
 final class DomainParameterTest extends WireProtocolFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT rate FROM rates WHERE id = $1 | rate TYPE numeric(10, 4) | true",
+        "SELECT rate FROM rates WHERE id = $1 | rate TYPE numeric | true",
+        "SELECT code FROM rates WHERE id = $1 | code TYPE varchar(9) | true",
+        "UPDATE rates SET code = code WHERE id = $1 RETURNING rate | rate TYPE numeric(10, 4) | true",
+        "UPDATE rates SET code = code WHERE id = $1 RETURNING rate * 2 | rate TYPE numeric(10, 4) | false",
+        "SELECT greatest($1::numeric(8, 2), 1::numeric(8, 2)), $1::numeric, $1::varchar(3), coalesce(rate, $1::numeric), sum(rate), CASE WHEN $1::numeric > 0 THEN 1.5::numeric(4, 1) END FROM rates GROUP BY rate | rate TYPE numeric(10, 4) | false"
+      })
+  void failsOnlyAfterAChangeOfADescribedModifier(String sql, String alteration, boolean isChanged)
+      throws IOException, SQLException {
+    assertThat(
+            runQuery(
+                """
+                CREATE SCHEMA described_modifier; SET search_path = described_modifier;
+                CREATE TABLE rates (id integer PRIMARY KEY, rate numeric(8, 2), code varchar(3));
+                INSERT INTO rates VALUES (1, 1.5, 'AMS')"""))
+        .doesNotContain("E");
+    try (SqlClient other = cluster.connectAs(2, "convoy")) {
+      sendParse(sql);
+      sendMessage('D', "S\0");
+      // The later executions reuse a plan.
+      for (int execution = 0; execution < 8; execution++) {
+        assertThat(runUnnamed("1")).doesNotContain("E");
+      }
+      other.execute("ALTER TABLE described_modifier.rates ALTER " + alteration);
+      assertThat(runUnnamed("1").contains("E") && getLastError().contains("0A000"))
+          .isEqualTo(isChanged);
+    } finally {
+      assertThat(runQuery("DROP SCHEMA described_modifier CASCADE")).doesNotContain("E");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

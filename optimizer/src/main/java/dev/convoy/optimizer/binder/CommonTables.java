@@ -2,7 +2,6 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.PlanNode;
@@ -31,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class CommonTables {
   /** A projected common table expression. */
   private record Definition(int spoolId, Relation relation, boolean isMaterialized) {
-    Relation createReference(IdAllocator ids) {
+    Relation createReference(BindingContext context) {
       List<Column> producerColumns = relation.plan().getOutputColumns();
       List<Column> columns =
           producerColumns.stream()
-              .map(column -> ids.createColumn(column.name(), column.type()))
+              .map(column -> context.ids.createColumn(column.name(), column.type()))
               .toList();
       List<SortKey> order =
           relation.order().stream()
@@ -49,7 +48,9 @@ final class CommonTables {
       return new Relation(
           new SpoolScan(spoolId, columns, producerColumns),
           relation.names(),
-          List.copyOf(columns.subList(0, relation.names().size())),
+          new DomainValues(context)
+              .withCommonDomains(
+                  columns.subList(0, relation.names().size()), List.of(relation.values())),
           order);
     }
   }
@@ -69,7 +70,7 @@ final class CommonTables {
 
     Relation createReference(Scope reader) {
       if (definition != null || recursiveTable == null) {
-        return bindOnce(scope).createReference(reader.context().ids);
+        return bindOnce(scope).createReference(reader.context());
       }
       if (!recursiveTable.equals(openTables.peek())) {
         throw SqlException.createUnsupported("mutual recursion between WITH items");

@@ -110,7 +110,8 @@ final class ComparisonBinder {
           new DomainArrays(context)
               .convertLiterals(symbol, expressions.bindOperands(List.of(left, right)));
       return symbol.equals("||")
-          ? bindConcatenation(operands)
+          ? new DomainValues(context)
+              .withResultDomain(bindConcatenation(operands), symbol, operands)
           : context.factory.createCall(symbol, operands);
     }
 
@@ -180,7 +181,10 @@ final class ComparisonBinder {
       throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
     }
     if (left.size() == 1) {
-      return context.factory.createComparison(operator, left.getFirst(), right.getFirst());
+      List<Expression> operands =
+          new DomainArrays(context)
+              .convertLiterals("=", List.of(left.getFirst(), right.getFirst()));
+      return context.factory.createComparison(operator, operands.getFirst(), operands.getLast());
     }
     return switch (operator) {
       case EQUAL, NOT_DISTINCT, IDENTICAL -> new And(compareFields(operator, left, right));
@@ -284,7 +288,7 @@ final class ComparisonBinder {
       return matches.size() == 1 ? matches.getFirst() : new Or(matches);
     }
     return context.factory.createInList(
-        operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
+        operand.getFirst(), bindCandidates(operand.getFirst(), in.candidates()));
   }
 
   /**
@@ -292,12 +296,16 @@ final class ComparisonBinder {
    * converted to their common type with the operand, if there is one: a real is in {@code (0.1,
    * 0.3)} although it does not equal 0.1.
    */
-  private List<Expression> bindCandidates(SqlType operandType, List<Term> terms) {
+  private List<Expression> bindCandidates(Expression operand, List<Term> terms) {
+    SqlType operandType = operand.type();
     List<Expression> candidates = new ArrayList<>();
     List<Integer> constantIndexes = new ArrayList<>();
     for (Term term : terms) {
       int firstReferenceIndex = context.referencedBlocks.size();
-      candidates.add(expressions.bindTerm(term));
+      candidates.add(
+          new DomainArrays(context)
+              .convertLiterals("=", List.of(operand, expressions.bindTerm(term)))
+              .getLast());
       if (!context
           .referencedBlocks
           .subList(firstReferenceIndex, context.referencedBlocks.size())

@@ -140,7 +140,7 @@ final class GroupingKeys {
     if (key == null) {
       key =
           keysByForm.computeIfAbsent(
-              createForm(value), _ -> context.ids.createColumn("key", value.type()));
+              createForm(value), _ -> new DomainValues(context).createColumn("key", value));
       definitions.putIfAbsent(key, value);
       columns.add(key);
       if (term != null) {
@@ -172,7 +172,7 @@ final class GroupingKeys {
   }
 
   Column addKeyCopy(Column key) {
-    Column copy = context.ids.createColumn(key.name(), key.type());
+    Column copy = new DomainValues(context).createColumn(key.name(), key);
     copiedKeys.put(copy, key);
     columns.add(copy);
     return copy;

@@ -100,7 +100,7 @@ final class PlanBuilder {
         computedColumns.put(value, column);
       }
     }
-    return column;
+    return new DomainValues(context).copyDomain(column, value);
   }
 
   List<Column> computeColumns(List<? extends Expression> values) {

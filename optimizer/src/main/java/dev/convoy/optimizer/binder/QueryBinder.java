@@ -89,11 +89,12 @@ final class QueryBinder {
             .toList();
     List<SqlType> types = columns.stream().map(Column::type).toList();
     return Relation.create(
-        createValues(
-            context,
-            columns,
-            rows.stream().map(row -> CallBinder.coerceArguments(context, row, types)).toList()),
-        columns.stream().map(Column::name).toList());
+            createValues(
+                context,
+                columns,
+                rows.stream().map(row -> CallBinder.coerceArguments(context, row, types)).toList()),
+            columns.stream().map(Column::name).toList())
+        .withValues(new DomainValues(context).withCommonDomains(columns, rows));
   }
 
   static int getColumnCount(Query.ValueRows values) {

@@ -86,7 +86,9 @@ final class RecursiveTable {
             .toList();
     WorkTableScan scan = new WorkTableScan(context.ids.allocateId(), columns);
     reference = new SelfReference(initial, scan, reader.block());
-    return Relation.create(scan, initial.names()).renameColumns(table.name(), table.columnNames());
+    return Relation.create(scan, initial.names())
+        .withValues(new DomainValues(context).withCommonDomains(columns, List.of(initial.values())))
+        .renameColumns(table.name(), table.columnNames());
   }
 
   private Relation bindOperation(Scope operandScope, Query.SetOperation operation) {
@@ -118,7 +120,7 @@ final class RecursiveTable {
     List<SqlType> types = self.scan().columns().stream().map(Column::type).toList();
     checkTypes(types, SetOperationBinder.getCommonTypes(context, operation, terms));
     List<PlanNode> plans = SetOperationBinder.coerceOperands(context, terms, types);
-    return Relation.create(
+    RecursiveUnion union =
         new RecursiveUnion(
             self.scan().workTableId(),
             plans.getFirst(),
@@ -127,8 +129,12 @@ final class RecursiveTable {
                 .map(column -> context.ids.createColumn(column.name(), column.type()))
                 .toList(),
             plans.stream().map(PlanNode::getOutputColumns).toList(),
-            !operation.isAll()),
-        self.initial().names());
+            !operation.isAll());
+    return Relation.create(union, self.initial().names())
+        .withValues(
+            new DomainValues(context)
+                .withCommonDomains(
+                    union.getOutputColumns(), List.of(self.initial().values(), step.values())));
   }
 
   private void checkTypes(List<SqlType> initialTypes, List<SqlType> commonTypes) {

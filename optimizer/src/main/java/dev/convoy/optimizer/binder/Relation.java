@@ -105,7 +105,7 @@ record Relation(PlanNode plan, List<String> names, List<Expression> values, List
                       && context.deferredValues.findSource(column) == null
                       && unusedColumns.remove(column)
                   ? column
-                  : context.ids.createColumn(names.get(index), value.type()),
+                  : new DomainValues(context).createColumn(names.get(index), value),
               value));
     }
     List<Expression> columns = assignments.stream().<Expression>map(Assignment::column).toList();

@@ -80,7 +80,9 @@ final class WindowBinder {
     block.clause = Clause.WINDOW;
     JsonCalls jsonCalls = new JsonCalls(scope, expressions);
     List<Expression> arguments =
-        jsonCalls.convertAggregated(call.name(), jsonCalls.bindArguments(call));
+        jsonCalls.convertAggregated(
+            call.name(),
+            new DomainArrays(context).convertLiterals(call.name(), jsonCalls.bindArguments(call)));
     if (isWindowFunction(call.name()) && arguments.stream().anyMatch(Expressions::hasSideEffect)) {
       throw SideEffects.createFailure("in the window function " + call.name());
     }
@@ -106,7 +108,9 @@ final class WindowBinder {
             filter,
             resolveDefinition(over, block.namedWindows.size()));
     block.clause = Clause.SELECT;
-    return block.windows.addCall(invocation, signature.resultType());
+    return new DomainValues(context)
+        .withResultDomain(
+            block.windows.addCall(invocation, signature.resultType()), call.name(), arguments);
   }
 
   /** Binds the WINDOW clause and then the windows of the calls, only to type their parameters. */

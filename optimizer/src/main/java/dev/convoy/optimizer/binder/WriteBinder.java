@@ -20,6 +20,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +160,12 @@ final class WriteBinder {
         builder.defineColumn(row.getLast(), value);
       }
     }
-    return List.copyOf(row);
+    return IntStream.range(0, row.size())
+        .mapToObj(
+            ordinal ->
+                new DomainValues(context)
+                    .withDomain(row.get(ordinal), table.columns().get(ordinal)))
+        .toList();
   }
 
   /**
@@ -198,6 +204,7 @@ final class WriteBinder {
               isWritten == null
                   ? value
                   : PlanBuilder.createGuarded(isWritten, context.resolveUnknown(value))));
+      values.set(values.size() - 1, new DomainValues(context).copyDomain(values.getLast(), value));
       if (insertedRow.contains(value)) {
         context.declaredValues.add(values.getLast());
       }

@@ -215,7 +215,7 @@ final class DataStatementRunner {
       BoundStatement bound = locked.bound();
       StatementContext context = locked.context();
       if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
-        resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
+        resultCheck.accept(ResultColumns.ofReturning(write));
       }
       try {
         return (preparedWrites.isSelected(bound)

@@ -16,12 +16,14 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.time.EvaluationContext;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, which is bound anew at each execution. */
@@ -192,18 +194,42 @@ public final class PreparedQuery {
     }
   }
 
-  /** Raises 0A000 if the client may have been told other column names or types before. */
+  /**
+   * Raises 0A000 if the client may have been told other column names, types or modifiers before.
+   */
   void checkResultColumns(ResultColumns columns) {
 
     if (describedColumns != null
         && !(describedColumns.names().equals(columns.names())
-            && listTypeOids(describedColumns).equals(listTypeOids(columns)))) {
+            && listTypeOids(describedColumns).equals(listTypeOids(columns))
+            && !hasChangedModifier(describedColumns, columns))) {
       throw SqlException.createDetailed(
           SqlState.FEATURE_NOT_SUPPORTED,
           "cached plan must not change result type",
           new ErrorDetail.ChangedResultType());
     }
-    describedColumns = columns;
+    if (describedColumns == null) {
+      describedColumns = columns;
+    }
+  }
+
+  /**
+   * A client that was told no modifier applies none. Folding the values of parameters can turn a
+   * declared modifier into a derived one, so both must differ.
+   */
+  private static boolean hasChangedModifier(ResultColumns described, ResultColumns columns) {
+    return IntStream.range(0, columns.types().size())
+        .anyMatch(
+            index ->
+                PostgresTypes.getModifier(described.declaredTypes().get(index)) >= 0
+                    && Collections.disjoint(
+                        listModifiers(described, index), listModifiers(columns, index)));
+  }
+
+  private static List<Integer> listModifiers(ResultColumns columns, int index) {
+    return List.of(
+        PostgresTypes.getModifier(columns.declaredTypes().get(index)),
+        PostgresTypes.getModifier(columns.types().get(index)));
   }
 
   private static List<Integer> listTypeOids(ResultColumns columns) {

@@ -1,6 +1,7 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.types.SqlType;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +18,11 @@ public record ResultColumns(List<String> names, List<SqlType> types, List<SqlTyp
 
   public static ResultColumns of(BoundQuery query) {
     return new ResultColumns(query.columnNames(), query.getColumnTypes(), query.declaredTypes());
+  }
+
+  public static ResultColumns ofReturning(BoundStatement.Write write) {
+    return new ResultColumns(
+        write.returningNames(), write.getReturningTypes(), write.getDeclaredReturningTypes());
   }
 
   public static ResultColumns ofText(String... names) {

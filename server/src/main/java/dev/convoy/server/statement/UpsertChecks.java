@@ -27,6 +27,10 @@ record UpsertChecks(
     WriteTarget target,
     @Nullable WrittenKeys writtenKeys) {
   private static final int MIN_CHECKED_RETRY_COUNT = 1;
+
+  /** A slow statement gets four retries, of which the last must be without the check. */
+  private static final int MAX_UNTIMED_RETRY_COUNT = 3;
+
   private static final int MAX_CHECKED_RETRY_COUNT = 32;
   private static final Duration MAX_CHECKED_RETRY_TIME = Duration.ofSeconds(2);
 
@@ -93,7 +97,8 @@ record UpsertChecks(
     return trace.getRetryCount() <= MIN_CHECKED_RETRY_COUNT
         || (trace.hasLastAttemptWaited()
             && trace.getRetryCount() <= MAX_CHECKED_RETRY_COUNT
-            && trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos()
+            && (trace.getRetryCount() <= MAX_UNTIMED_RETRY_COUNT
+                || trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos())
             && !hasUsedHalfOfLockTimeout());
   }
 

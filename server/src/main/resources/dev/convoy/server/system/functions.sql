@@ -10,8 +10,9 @@ CREATE FUNCTION convoy_retain_snapshot(integer) RETURN convoy_call(convoy_sessio
 CREATE FUNCTION convoy_release_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'release_snapshot', $1);
 
 CREATE FUNCTION current_setting(text, boolean) RETURN
-  coalesce((convoy_custom_values())[array_position(convoy_custom_names(), lower($1))],
-    (SELECT max(shown_setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1)));
+  CASE WHEN $2 IS NOT NULL THEN
+    coalesce((convoy_custom_values())[array_position(convoy_custom_names(), lower($1))],
+      (SELECT max(shown_setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1))) END;
 CREATE FUNCTION current_setting(text) RETURN
   convoy_require(current_setting($1, true), 'PARAMETER', $1);
 -- This only describes a call. SetConfigRunner executes it.

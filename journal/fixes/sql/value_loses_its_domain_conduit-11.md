@@ -1,0 +1,15 @@
+# conduit-11: a value lost its domain, and a call took the overload for the base type
+
+Found by independent test, conduit-11.
+
+**Symptom.** `to_kg(weight)` gave 2 instead of 2000 if `weight` came from a `WITH` query or `coalesce`.
+
+**Cause.** A domain is a mark on an expression instance, which only table columns and casts set.
+
+**Fix.** `DomainValues` derives the mark by PostgreSQL's rules, for `WITH`, subqueries in `FROM`, `VALUES`, grouping keys, window functions, `||` and `RETURNING`. A stored view whose argument now has its domain takes the overload for that domain, even a later one.
+
+Open: `coalesce`, `CASE`, set operations, arrays, aggregates, the parameters and results of functions, and the parameters of `PREPARE` still lose it.
+
+**Test.** `domain_results.slt`; `known-issues/conduit-11_coalesce_loses_domain.slt` shows the open part.
+
+**Cost.** Not measured. A statement without a domain only tests that its map of marks is empty.
