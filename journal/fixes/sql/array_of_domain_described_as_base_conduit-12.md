@@ -1,11 +1,13 @@
-# conduit-12: an array of a domain is described as an array of its base type
+# conduit-12: an array of a domain was described as an array of its base type
 
-Open. Found by independent test, conduit-12.
+Found by independent test, conduit-12.
 
-**Symptom.** node-postgres reads an array of a `numeric` domain as floating-point numbers, and loses digits.
+**Symptom.** node-postgres read an array of a `numeric` domain as floating-point numbers, and lost digits.
 
-**Cause.** `RowDescription` takes its OIDs from `SqlType`, which has no domain.
+**Cause.** `RowDescription` took its OIDs from `SqlType`, which has no domain.
 
-**Fix.** None yet. `BoundQuery` and `StatementDescription` must carry the domain's OID, and a binary array must name it as its element type.
+**Fix.** `BoundQuery` carries the domain's OID for such a column. The statement's first description decides both `RowDescription` and the element type of a binary array. A batched write with `RETURNING` that the client has not described still names the base type.
 
-**Test.** `KnownResultMetadataIssueTest.describesAnArrayOfADomainAsOneOfItsBaseType` is expected to fail.
+**Test.** `DomainParameterTest.describesAnArrayOfADomainAsItsOwnType`.
+
+**Cost.** As with PostgreSQL, a driver that does not know the type returns the array as text.

@@ -6,10 +6,10 @@ Found by independent test, conduit-11.
 
 **Cause.** A domain is a mark on an expression instance, which only table columns and casts set.
 
-**Fix.** `DomainValues` derives the mark by PostgreSQL's rules, for `WITH`, subqueries in `FROM`, `VALUES`, grouping keys, window functions, `||` and `RETURNING`. A stored view whose argument now has its domain takes the overload for that domain, even a later one.
+**Fix.** `DomainValues` derives the mark by PostgreSQL's rules, for `WITH`, subqueries in `FROM`, `VALUES`, grouping keys, window functions, `RETURNING`, `coalesce`, `CASE`, set operations, arrays, aggregates, and the parameters and results of functions. A stored view whose argument now has its domain takes the overload for that domain, even a later one.
 
-Open: `coalesce`, `CASE`, set operations, arrays, aggregates, the parameters and results of functions, and the parameters of `PREPARE` still lose it.
+Open, and not tried: a parameter of a prepared statement reaches the binder as a constant of the base type. The merged column of a `FULL JOIN ... USING` has the base type too.
 
-**Test.** `domain_results.slt`; `known-issues/conduit-11_coalesce_loses_domain.slt` shows the open part.
+**Test.** `domain_results.slt`; `known-issues/conduit-11_parameter_loses_domain.slt` shows the open part.
 
 **Cost.** Not measured. A statement without a domain only tests that its map of marks is empty.

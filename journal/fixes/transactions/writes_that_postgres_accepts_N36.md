@@ -8,7 +8,7 @@ Found by independent test, N36, and by a comparison of the manual with the known
 
 **Fix.** Such a statement reports no change. `TRUNCATE` drops and recreates the indexes of the latest catalog, and `SchemaOverlay` adapts those steps to the snapshot. A changed unique index still gives 40001, as for any write.
 
-Open: `OutdatedWriteChecker.requireSameAttachments` still refuses a `TRUNCATE` after `CREATE INDEX`. Also, a row wait ends after 60 s, and a large `UPDATE` after four attempts and 10 s. The first limit is the only remedy for a deadlock whose probes are lost. The second needs a write that resumes at the changed row. No fix of either was tried.
+Open: a row wait ends after 60 s, and a large `UPDATE` after four attempts and 10 s. The first limit is the only remedy for a deadlock whose probes are lost. The second needs a write that resumes at the changed row. No fix of either was tried.
 
 **Test.** `UpsertWaitTest.failsNoMigrationIfItSkipsAllRows` and `truncatesWithTheIndexesOfTheLatestCatalog`.
 

@@ -2,16 +2,49 @@ package dev.convoy.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.convoy.testing.SqlClient;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An untyped parameter that is cast to a domain is a value of that domain, and is not truncated.
  */
 final class DomainParameterTest extends WireProtocolFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"preferQueryMode=simple", "prepareThreshold=-1"})
+  void describesAnArrayOfADomainAsItsOwnType(String option) throws SQLException {
+    try (Connection connection = cluster.connect(1)) {
+      String url = Splitter.on('?').splitToList(connection.getMetaData().getURL()).getFirst();
+      try (Connection client = DriverManager.getConnection(url + "?user=convoy&" + option);
+          Statement statement = client.createStatement()) {
+        client.setAutoCommit(false);
+        statement.execute(
+            "CREATE DOMAIN amount AS numeric(30, 2); CREATE TABLE invoices (amounts amount[])");
+        for (String sql :
+            List.of(
+                "INSERT INTO invoices VALUES ('{1.5}') RETURNING amounts, amounts::numeric[]",
+                "SELECT amounts, amounts::numeric[] FROM invoices")) {
+          try (ResultSet rows = statement.executeQuery(sql)) {
+            assertThat(rows.getMetaData().getColumnTypeName(1)).isEqualTo("_amount");
+            assertThat(rows.getMetaData().getColumnTypeName(2)).isEqualTo("_numeric");
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getString(1)).isEqualTo("{1.50}");
+          }
+        }
+        client.rollback();
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -35,14 +35,6 @@ final class KnownWriteIssueTest {
     other.close();
   }
 
-  @Test
-  void truncatesAfterAnIndexWasCreated() throws Exception {
-    client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE known_orders");
-    other.execute("CREATE INDEX ON known_stock (n)");
-
-    expectOtherState("N36", "TRUNCATE known_stock; COMMIT", "00000");
-  }
-
   /** In PostgreSQL, the DROP waits for the reader. */
   @Test
   void updatesAfterTheMigrationOfATableThatItRead() throws Exception {

@@ -164,7 +164,10 @@ final class UpsertWaitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DROP INDEX docks_old, ''"})
+  @CsvSource({
+    "'CREATE INDEX docks_new ON docks (load)', 'docks_new docks_old'",
+    "DROP INDEX docks_old, ''"
+  })
   void truncatesWithTheIndexesOfTheLatestCatalog(String indexChange, String expectedNames)
       throws SQLException {
     client.execute("CREATE INDEX docks_old ON docks (load)");

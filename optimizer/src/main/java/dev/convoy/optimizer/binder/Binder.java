@@ -152,7 +152,8 @@ public final class Binder {
               parameters.getInferredDomains(),
               true,
               query.columnNames(),
-              query.declaredTypes());
+              query.declaredTypes(),
+              query.elementOids());
 
       case BoundStatement.Write write ->
           new StatementDescription(
@@ -160,10 +161,16 @@ public final class Binder {
               parameters.getInferredDomains(),
               !write.returningNames().isEmpty(),
               write.returningNames(),
-              write.getDeclaredReturningTypes());
+              write.getDeclaredReturningTypes(),
+              write.getReturningElementOids());
       default ->
           new StatementDescription(
-              parameters.getTypes(), parameters.getInferredDomains(), false, List.of(), List.of());
+              parameters.getTypes(),
+              parameters.getInferredDomains(),
+              false,
+              List.of(),
+              List.of(),
+              Map.of());
     };
   }
 
@@ -459,7 +466,11 @@ public final class Binder {
             : relation.withPlan(new Sort(relation.plan(), relation.order()));
     PlanNode plan = SideEffects.enforceCalls(context, sorted.createUnorderedPlan(context));
     return new BoundQuery(
-        plan, relation.names(), DeclaredModifiers.getDeclaredTypes(context, plan), context.ids);
+        plan,
+        relation.names(),
+        DeclaredModifiers.getDeclaredTypes(context, plan),
+        new DomainValues(context).findElementOids(relation.values()),
+        context.ids);
   }
 
   private static void checkDepth(PlanNode plan, int depth) {

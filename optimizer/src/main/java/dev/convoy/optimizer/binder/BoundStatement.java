@@ -14,6 +14,7 @@ import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,16 @@ public sealed interface BoundStatement
     public List<SqlType> getDeclaredReturningTypes() {
       List<SqlType> types = query.declaredTypes();
       return types.subList(types.size() - returningNames.size(), types.size());
+    }
+
+    /** See {@link BoundQuery#elementOids}. */
+    public Map<Integer, Integer> getReturningElementOids() {
+      int firstIndex = query.declaredTypes().size() - returningNames.size();
+      return query.elementOids().entrySet().stream()
+          .filter(entry -> entry.getKey() >= firstIndex)
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  entry -> entry.getKey() - firstIndex, Map.Entry::getValue));
     }
 
     public List<SqlType> getReturningTypes() {

@@ -131,6 +131,8 @@ final class CallBinder {
         SequenceCalls.namesSequence(call)
             ? null
             : FunctionInvocation.tryResolve(context, call, arguments);
+    List<Expression> converted =
+        invocation != null ? arguments : new DomainArrays(context).convertLiterals(name, arguments);
     Expression result =
         invocation != null
             ? inlineFunction(invocation)
@@ -140,8 +142,7 @@ final class CallBinder {
                     new SequenceCalls(context).selectCheck(call),
                     () ->
                         bindScalarCall(
-                            SequenceCalls.selectFunction(name, scope.block().clause),
-                            new DomainArrays(context).convertLiterals(name, arguments)));
+                            SequenceCalls.selectFunction(name, scope.block().clause), converted));
     if (call.isStar()
         || call.isDistinct()
         || !call.orderBy().isEmpty()
@@ -155,7 +156,9 @@ final class CallBinder {
     }
     return invocation != null
         ? result
-        : ZeroBasedArrays.convertResult(context, name, arguments, result);
+        : new DomainValues(context)
+            .withResultDomain(
+                ZeroBasedArrays.convertResult(context, name, arguments, result), name, converted);
   }
 
   private Expression inlineFunction(FunctionInvocation call) {
@@ -164,7 +167,10 @@ final class CallBinder {
           "calling " + call.function().functionName() + ", which returns rows, outside FROM");
     }
     Expression value = new FunctionInliner(scope).bindValue(call);
-    return call.function().returnsSet() ? bindSetCall("unnest", List.of(value)) : value;
+    return new DomainValues(context)
+        .withDomain(
+            call.function().returnsSet() ? bindSetCall("unnest", List.of(value)) : value,
+            call.function().results().getFirst());
   }
 
   /**
@@ -421,7 +427,8 @@ final class CallBinder {
                 List.copyOf(typedOrder)),
             signature.resultType());
     context.recordReference(output, owner);
-    return output;
+    return new DomainValues(context)
+        .withResultDomain(output, name, call.isWithinGroup() ? orderValues : arguments);
   }
 
   /**

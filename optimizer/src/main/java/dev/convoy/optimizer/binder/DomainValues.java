@@ -6,8 +6,10 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlType;
-import java.util.ArrayList;
+import dev.convoy.types.format.PostgresTypes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,16 +137,17 @@ record DomainValues(BindingContext context) {
             .toList();
   }
 
-  /** Returns the OID that a client is told for each of {@code values}: never that of a domain. */
-  List<Integer> listResultOids(List<Expression> values) {
-    List<Integer> oids = new ArrayList<>();
-    for (Expression value : values) {
-      oids.add(
-          new DomainArrays(context).isDomainArray(findDeclaration(value))
-              ? new UserTypes(context).getDeclaredOid(value)
-              : 0);
+  /** See {@link BoundQuery#elementOids}. */
+  Map<Integer, Integer> findElementOids(List<Expression> values) {
+    Map<Integer, Integer> oids = new HashMap<>();
+    for (int index = 0; index < values.size(); index++) {
+      ColumnDescriptor declaration = findDeclaration(values.get(index));
+      Long domainId = getDomainId(declaration);
+      if (domainId != null && new DomainArrays(context).isDomainArray(declaration)) {
+        oids.put(index, PostgresTypes.getUserOid(domainId));
+      }
     }
-    return List.copyOf(oids);
+    return Map.copyOf(oids);
   }
 
   /** Ignores an untyped NULL. An untyped text has not passed the checks of the domain. */

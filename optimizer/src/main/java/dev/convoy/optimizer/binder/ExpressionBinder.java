@@ -144,7 +144,9 @@ final class ExpressionBinder {
           throw new SqlException(
               SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
         }
-        yield context.factory.createCall("array", bindTerms(elements));
+        List<Expression> values = bindTerms(elements);
+        yield new DomainValues(context)
+            .withResultDomain(context.factory.createCall("array", values), "array", values);
       }
 
       case Term.Subscript(Term array, Term index) -> bindSubscript(array, index);
@@ -201,7 +203,11 @@ final class ExpressionBinder {
       throw SqlException.createUnsupported("a multidimensional array");
     }
     Expression index = ZeroBasedArrays.convertSubscript(context, array, subscript);
-    return context.factory.createCall("array_element", List.of(array, index));
+    return new DomainValues(context)
+        .withResultDomain(
+            context.factory.createCall("array_element", List.of(array, index)),
+            "array_element",
+            List.of(array));
   }
 
   private static Constant parseNumber(String text) {
@@ -217,10 +223,13 @@ final class ExpressionBinder {
   Column bindScalarSubquery(Query query, QueryBinder.Usage usage) {
     Relation relation = bindOneColumn(query, usage);
     context.subqueryNames.put(query, relation.names().getFirst());
-    return context
-        .deferredValues
-        .addSingleRowSubquery(relation.createUnorderedPlan(context))
-        .getFirst();
+    return new DomainValues(context)
+        .copyDomain(
+            context
+                .deferredValues
+                .addSingleRowSubquery(relation.createUnorderedPlan(context))
+                .getFirst(),
+            relation.values().getFirst());
   }
 
   private Relation bindOneColumn(Query query, QueryBinder.Usage usage) {
@@ -243,7 +252,11 @@ final class ExpressionBinder {
         new AggregateCall(array, "array_agg", relation.getColumns(), false, null, relation.order());
     context.deferredValues.addSingleRowSubquery(
         new Aggregate(relation.plan(), List.of(), List.of(call), false));
-    return new Coalesce(List.of(array, new Constant(arrayType, List.of())));
+    return new DomainValues(context)
+        .withResultDomain(
+            new Coalesce(List.of(array, new Constant(arrayType, List.of()))),
+            "array_agg",
+            relation.values());
   }
 
   private Expression bindCase(Term.CaseWhen caseWhen) {
@@ -265,14 +278,18 @@ final class ExpressionBinder {
     }
     // PostgreSQL gives the ELSE branch priority in choosing the result type.
     branches.addFirst(bindTerm(caseWhen.otherwise()));
-    List<Expression> results = context.factory.unify("CASE", branches);
+    List<Expression> converted = new DomainArrays(context).convertLiterals("coalesce", branches);
+    List<Expression> results = context.factory.unify("CASE", converted);
     List<Expression> operands = new ArrayList<>();
     for (int index = 0; index < conditions.size(); index++) {
       operands.add(conditions.get(index));
       operands.add(results.get(index + 1));
     }
     operands.add(results.getFirst());
-    return scope.block().setCalls.rejectCallsIn("CASE", new Case(List.copyOf(operands)));
+    return new DomainValues(context)
+        .withCommonDomain(
+            scope.block().setCalls.rejectCallsIn("CASE", new Case(List.copyOf(operands))),
+            converted);
   }
 
   private Expression bindCast(Term operand, TypeName typeName) {
@@ -292,17 +309,8 @@ final class ExpressionBinder {
     // As in PostgreSQL, a value of the domain passes, even if it is the NULL of an outer join.
     boolean hasDomain = source != null && Objects.equals(source.domainId(), declaration.domainId());
     Expression value = hasDomain ? converted : types.addChecks(converted, declaration);
-    if (declaration.domainId() != null) {
-      value =
-          value instanceof Column(int id, String name, SqlType type)
-              ? new Column(id, name, type)
-              : value;
-      context.domainValues.put(value, declaration);
-    } else if (source != null && value instanceof Column(int id, String name, SqlType type)) {
-      // A cast to the base type is omitted, but its result has no domain.
-      value = new Column(id, name, type);
-    }
-    return value;
+    // A cast to the base type is omitted, but its result has no domain.
+    return new DomainValues(context).withDomain(value, declaration);
   }
 
   /**

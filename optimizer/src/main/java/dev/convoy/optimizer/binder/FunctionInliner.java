@@ -167,12 +167,20 @@ record FunctionInliner(Scope scope) {
       return new Relation(
           builder.getPlan(),
           List.of(names.getFirst(), ordinality.name()),
-          List.of(element, ordinality),
+          List.of(
+              new DomainValues(context).withDomain(element, function.results().getFirst()),
+              ordinality),
           List.of());
     }
     FunctionInvocation prepared =
         new FunctionInvocation(
-            function, call.arguments().stream().map(builder::prepareExpression).toList());
+            function,
+            call.arguments().stream()
+                .map(
+                    argument ->
+                        new DomainValues(context)
+                            .copyDomain(builder.prepareExpression(argument), argument))
+                .toList());
     Relation rows = bindTable(prepared);
     boolean needsJoin =
         !function.returnsSet()
@@ -268,7 +276,11 @@ record FunctionInliner(Scope scope) {
         IntStream.range(0, rows.values().size())
             .mapToObj(
                 index ->
-                    builder.prepareExpression(convertResult(call, rows.values().get(index), index)))
+                    new DomainValues(context)
+                        .withDomain(
+                            builder.prepareExpression(
+                                convertResult(call, rows.values().get(index), index)),
+                            function.results().get(index)))
             .toList();
     return rows.withPlan(builder.getPlan()).withValues(values).projectValues(context);
   }

@@ -38,7 +38,11 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
         new FunctionBinder(context).refreshResults(function),
         function.parameters().stream()
             .<Expression>map(
-                parameter -> context.ids.createColumn(parameter.name(), parameter.type()))
+                parameter ->
+                    new DomainValues(context)
+                        .withDomain(
+                            context.ids.createColumn(parameter.name(), parameter.type()),
+                            parameter))
             .toList());
   }
 
@@ -161,8 +165,11 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
               ? value.type()
               : parameter.type().inheritCollation(value.type());
       values.add(
-          context.deferredValues.shareValue(
-              new UserTypes(context).addChecks(context.coerce(value, type), parameter)));
+          new DomainValues(context)
+              .withDomain(
+                  context.deferredValues.shareValue(
+                      new UserTypes(context).addChecks(context.coerce(value, type), parameter)),
+                  parameter));
     }
     return new FunctionInvocation(function, values);
   }

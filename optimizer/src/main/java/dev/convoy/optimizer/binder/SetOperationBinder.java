@@ -74,11 +74,13 @@ final class SetOperationBinder {
       types.forEach(BoxedValues::checkComparable);
     }
     List<PlanNode> plans = coerceOperands(context, coerceToPrefixTypes(context, operands), types);
+    DomainValues domains = new DomainValues(context);
+    List<List<Expression>> operandValues = operands.stream().map(Relation::values).toList();
     if (operation.operator() != Query.SetOperator.UNION) {
       return new Relation(
           createJoin(context, operation, plans.getFirst(), plans.getLast()),
           names,
-          List.copyOf(plans.getFirst().getOutputColumns()),
+          domains.withCommonDomains(plans.getFirst().getOutputColumns(), operandValues),
           List.of());
     }
     List<Column> columns =
@@ -92,7 +94,8 @@ final class SetOperationBinder {
     if (!operation.isAll()) {
       builder.addDistinct(columns);
     }
-    return Relation.create(builder.getPlan(), names);
+    return Relation.create(builder.getPlan(), names)
+        .withValues(domains.withCommonDomains(columns, operandValues));
   }
 
   /**

@@ -15,4 +15,5 @@ public record StatementDescription(
     Map<Integer, ColumnDescriptor> inferredDomains,
     boolean returnsRows,
     List<String> columnNames,
-    List<SqlType> columnTypes) {}
+    List<SqlType> columnTypes,
+    Map<Integer, Integer> elementOids) {}

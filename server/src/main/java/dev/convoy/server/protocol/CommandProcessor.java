@@ -454,7 +454,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       return;
     }
     if (sendsDescription) {
-      writer.writeRowDescription(rows.columns(), List.of());
+      writer.writeRowDescription(portal.getQuery().withDescribedOids(rows.columns()), List.of());
     }
     long rowCount =
         sender.sendDataRows(
@@ -462,7 +462,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
                 maxRowCount,
                 successor == Successor.SYNC
                     && session.getTransactionStatus() == TransactionStatus.IDLE),
-            rows.columns().types(),
+            portal.getQuery().withDescribedOids(rows.columns()),
             portal.getBinaryColumns(),
             rows.objectNames(),
             session.getFormatContext());

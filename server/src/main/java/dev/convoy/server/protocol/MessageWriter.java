@@ -169,9 +169,9 @@ final class MessageWriter {
       writeString(columns.names().get(column));
       writeInt(0); // table OID
       writeShort(0); // column number
-      writeInt(PostgresTypes.getOid(type));
+      writeInt(columns.getTypeOid(column));
       writeShort(PostgresTypes.getSize(type));
-      writeInt(PostgresTypes.getModifier(type));
+      writeInt(columns.elementOids().containsKey(column) ? -1 : PostgresTypes.getModifier(type));
       writeShort(binaryColumns.get(column) ? 1 : 0);
     }
     endMessage(start);

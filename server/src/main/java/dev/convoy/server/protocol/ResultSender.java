@@ -3,6 +3,7 @@ package dev.convoy.server.protocol;
 import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.copy.Tuples;
+import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
@@ -54,11 +55,12 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
   /** Sends {@code source} as DataRow messages, and returns the row count. */
   long sendDataRows(
       BatchSource source,
-      List<SqlType> types,
+      ResultColumns columns,
       List<Boolean> formats,
       ObjectNames objectNames,
       EvaluationContext context)
       throws IOException {
+    List<SqlType> types = columns.types();
     List<Boolean> binaryColumns = Message.expandFormats(formats, types.size());
     return sendRows(
         source.readBatch(),
@@ -69,7 +71,8 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
               writers,
               column ->
                   binaryColumns.get(column)
-                      ? BinaryFormat.createWriter(types.get(column))
+                      ? BinaryFormat.createWriter(
+                          types.get(column), columns.elementOids().get(column))
                       : objectNames.createWriter(types.get(column), context));
           return (vectors, row) -> target.writeDataRow(vectors, writers, row);
         });

@@ -42,7 +42,7 @@ record CursorRunner(Session session, SessionObjects objects, TransactionState tr
       ResultColumns columns = rows.columns();
       List<SqlType> types = columns.types().stream().map(session::refreshType).toList();
       return new StatementResult.Rows(
-          new ResultColumns(columns.names(), types, columns.declaredTypes()),
+          new ResultColumns(columns.names(), types, columns.declaredTypes(), columns.elementOids()),
           source,
           rows.objectNames(),
           rowCount -> "FETCH " + rowCount);

@@ -232,6 +232,13 @@ public final class PreparedQuery {
         PostgresTypes.getModifier(columns.types().get(index)));
   }
 
+  /** A binary array must name the element type that the client was told. */
+  public ResultColumns withDescribedOids(ResultColumns columns) {
+    return describedColumns == null
+        ? columns
+        : columns.withElementOids(describedColumns.elementOids());
+  }
+
   private static List<Integer> listTypeOids(ResultColumns columns) {
     return columns.types().stream().map(PostgresTypes::getOid).toList();
   }

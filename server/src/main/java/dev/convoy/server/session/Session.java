@@ -219,7 +219,7 @@ public final class Session implements AutoCloseable {
             ? Optional.empty()
             : callInCommand(parsed.sql(), () -> describeStatement(parsed.statement(), query));
     columns.ifPresent(query::recordDescription);
-    return columns;
+    return columns.map(query::withDescribedOids);
   }
 
   /** Returns the result columns of {@code portal}. */
@@ -231,13 +231,13 @@ public final class Session implements AutoCloseable {
     if (portal.getResult() == null) {
       if (writeSets.peekResult() instanceof StatementResult.Rows rows) {
         portal.getQuery().recordDescription(rows.columns());
-        return Optional.of(rows.columns());
+        return Optional.of(portal.getQuery().withDescribedOids(rows.columns()));
       }
       return describeQuery(portal.getQuery());
     }
     checkAllowed(portal.getQuery());
     return portal.getResult() instanceof StatementResult.Rows rows
-        ? Optional.of(rows.columns())
+        ? Optional.of(portal.getQuery().withDescribedOids(rows.columns()))
         : Optional.empty();
   }
 
@@ -534,7 +534,9 @@ public final class Session implements AutoCloseable {
         query.setParameterTypes(description);
         yield isWithoutResult(statement)
             ? Optional.empty()
-            : Optional.of(new ResultColumns(description.columnNames(), description.columnTypes()));
+            : Optional.of(
+                new ResultColumns(description.columnNames(), description.columnTypes())
+                    .withElementOids(description.elementOids()));
       }
       case Statement.Explain explain -> {
         var _ = describeStatement(explain.statement(), query);

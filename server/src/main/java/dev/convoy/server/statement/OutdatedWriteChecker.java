@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,7 +90,11 @@ public record OutdatedWriteChecker(
           .findRelationOfTable(target.tableId())
           .ifPresent(table -> checkTarget(versions, table));
     }
-    requireSameAttachments(versions, effects.listRedefinedObjects());
+    // TRUNCATE recreates the indexes of the latest catalog.
+    requireSameAttachments(
+        versions,
+        effects.listRedefinedObjects(),
+        index -> index.isUnique() || !(statement instanceof Statement.Truncate));
   }
 
   /** Looks up what the checks of {@code table} and of its domains use. */
@@ -139,11 +144,18 @@ public record OutdatedWriteChecker(
    * snapshot.
    */
   static void requireSameAttachments(SchemaVersions versions, List<RelationDescriptor> objects) {
+    requireSameAttachments(versions, objects, _ -> true);
+  }
+
+  private static void requireSameAttachments(
+      SchemaVersions versions,
+      List<RelationDescriptor> objects,
+      Predicate<IndexDescriptor> isCompared) {
     List<Long> relationIds = objects.stream().map(RelationDescriptor::relationId).toList();
     Set<Map.Entry<Long, String>> added =
         Sets.difference(
-            listAttachments(versions.latest(), relationIds),
-            listAttachments(versions.snapshot(), relationIds));
+            listAttachments(versions.latest(), relationIds, isCompared),
+            listAttachments(versions.snapshot(), relationIds, isCompared));
     if (!added.isEmpty()) {
       throw SchemaVersions.createConflict(added.iterator().next().getValue());
     }
@@ -151,7 +163,7 @@ public record OutdatedWriteChecker(
 
   /** Returns the id and name of each. */
   private static Set<Map.Entry<Long, String>> listAttachments(
-      CatalogContents contents, List<Long> relationIds) {
+      CatalogContents contents, List<Long> relationIds, Predicate<IndexDescriptor> isCompared) {
     Catalog catalog = new SchemaCatalog(contents, Map.of());
     List<RelationDescriptor> objects = new DependencyGraph(catalog).findRelations(relationIds);
     return Stream.concat(
@@ -161,6 +173,7 @@ public record OutdatedWriteChecker(
                 .map(object -> Map.entry(object.relationId(), object.name())),
             Streams.stream(Iterables.filter(objects, RelationDescriptor.Table.class))
                 .flatMap(table -> catalog.getIndexes(table.descriptor().tableId()).stream())
+                .filter(isCompared)
                 .map(index -> Map.entry(index.getIndexId(), index.storage().name())))
         .collect(Collectors.toSet());
   }

@@ -3,26 +3,51 @@ package dev.convoy.server.statement;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.format.PostgresTypes;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The names and types of the columns of a result.
  *
  * @param declaredTypes the types that a client is told, which lack derived modifiers
+ * @param elementOids see {@link BoundQuery#elementOids}
  */
-public record ResultColumns(List<String> names, List<SqlType> types, List<SqlType> declaredTypes) {
+public record ResultColumns(
+    List<String> names,
+    List<SqlType> types,
+    List<SqlType> declaredTypes,
+    Map<Integer, Integer> elementOids) {
+  public ResultColumns(List<String> names, List<SqlType> types, List<SqlType> declaredTypes) {
+    this(names, types, declaredTypes, Map.of());
+  }
+
   public ResultColumns(List<String> names, List<SqlType> types) {
     this(names, types, types);
   }
 
   public static ResultColumns of(BoundQuery query) {
-    return new ResultColumns(query.columnNames(), query.getColumnTypes(), query.declaredTypes());
+    return new ResultColumns(
+        query.columnNames(), query.getColumnTypes(), query.declaredTypes(), query.elementOids());
   }
 
   public static ResultColumns ofReturning(BoundStatement.Write write) {
     return new ResultColumns(
-        write.returningNames(), write.getReturningTypes(), write.getDeclaredReturningTypes());
+        write.returningNames(),
+        write.getReturningTypes(),
+        write.getDeclaredReturningTypes(),
+        write.getReturningElementOids());
+  }
+
+  public ResultColumns withElementOids(Map<Integer, Integer> newOids) {
+    return new ResultColumns(names, types, declaredTypes, newOids);
+  }
+
+  /** The OID of an array of a user's type follows that of the type. */
+  public int getTypeOid(int index) {
+    Integer elementOid = elementOids.get(index);
+    return elementOid == null ? PostgresTypes.getOid(declaredTypes.get(index)) : elementOid + 1;
   }
 
   public static ResultColumns ofText(String... names) {

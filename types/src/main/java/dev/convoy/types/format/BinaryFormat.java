@@ -137,7 +137,11 @@ public final class BinaryFormat {
           (vector, row, output) -> writeRecord((List<?>) TextFormat.getObject(vector, row), output);
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
           (vector, row, output) ->
-              writeArray(type, (List<?>) TextFormat.getObject(vector, row), output);
+              writeArray(
+                  type,
+                  PostgresTypes.getOid(type.getScalarType()),
+                  (List<?>) TextFormat.getObject(vector, row),
+                  output);
     };
   }
 
@@ -303,13 +307,22 @@ public final class BinaryFormat {
     }
   }
 
-  private static void writeArray(SqlType type, List<?> elements, ByteWriter output) {
+  /** As {@link #createWriter(SqlType)}. An array names {@code elementOid} unless that is null. */
+  public static ValueWriter createWriter(SqlType type, @Nullable Integer elementOid) {
+    return elementOid == null
+        ? createWriter(type)
+        : (vector, row, output) ->
+            writeArray(type, elementOid, (List<?>) TextFormat.getObject(vector, row), output);
+  }
+
+  private static void writeArray(
+      SqlType type, int elementOid, List<?> elements, ByteWriter output) {
     SqlType elementType = type.getScalarType();
     FlatVector vector = FlatVector.of(elementType, elements);
     boolean hasDimension = !elements.isEmpty() || type.kind() == TypeKind.VECTOR;
     writeInt(hasDimension ? 1 : 0, output);
     writeInt(vector.mayHaveNulls() ? 1 : 0, output);
-    writeInt(PostgresTypes.getOid(elementType), output);
+    writeInt(elementOid, output);
     if (hasDimension) {
       writeInt(elements.size(), output);
       writeInt(ArrayText.getLowerBound(type), output);
