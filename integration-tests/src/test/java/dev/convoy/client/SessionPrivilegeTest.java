@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.io.StringReader;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Each way to name or run an object needs the privileges of the current role, and no others. */
 final class SessionPrivilegeTest {
@@ -74,6 +78,28 @@ final class SessionPrivilegeTest {
     assertThat(clerk.queryValue(sql)).isEqualTo("true|true|true");
     administrator.execute("REVOKE east FROM clerk; REVOKE ALL ON tariffs FROM clerk");
     assertThat(clerk.queryValue(sql)).isEqualTo("false|false|false");
+  }
+
+  @Test
+  void restoresNoValueThatViolatesTheDomainOfAnotherRole() throws Exception {
+    administrator.execute(
+        """
+        CREATE DOMAIN tonnage AS integer CHECK (VALUE < 100);
+        ALTER DOMAIN tonnage ADD CHECK (VALUE > 0) NOT VALID""");
+    clerk.execute(
+        """
+        CREATE DOMAIN net_tonnage AS tonnage;
+        ALTER DOMAIN net_tonnage ADD CHECK (VALUE > 5) NOT VALID;
+        CREATE TABLE barges (gross tonnage, net net_tonnage);
+        SET convoy.restore_mode = mark""");
+    CopyManager copier = clerk.connection().unwrap(PGConnection.class).getCopyAPI();
+    copier.copyIn("COPY barges FROM STDIN", new StringReader(""));
+    for (String row : List.of("500,10", "10,500")) {
+      assertThatThrownBy(
+              () -> copier.copyIn("COPY barges FROM STDIN (FORMAT csv)", new StringReader(row)))
+          .hasFieldOrPropertyWithValue("SQLState", "23514");
+    }
+    clerk.execute("DROP TABLE barges");
   }
 
   @Test
