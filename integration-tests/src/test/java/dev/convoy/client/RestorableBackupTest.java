@@ -145,6 +145,23 @@ final class RestorableBackupTest {
     assertThat(restored.queryRows("TABLE constants")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void bindsAFunctionBodyThatNamesAnIndexOrAnIdentity(String kind) throws SQLException {
+    takeBackup(
+        kind,
+        """
+        CREATE TABLE lanes (id integer GENERATED ALWAYS AS IDENTITY, cost integer); CREATE INDEX by_cost ON lanes (cost);
+        CREATE FUNCTION allocate_id() RETURNS bigint RETURN nextval('lanes_id_seq');
+        CREATE FUNCTION get_index() RETURNS text RETURN 'by_cost'::regclass::text;
+        CREATE VIEW names AS SELECT get_index()""");
+    restoreBackup(kind).getCheckedOutput();
+    String definitions = "SELECT definition FROM convoy.definitions ORDER BY 1";
+    assertThat(restored.queryRows(definitions)).isEqualTo(original.queryRows(definitions));
+    restored.execute("ALTER SEQUENCE lanes_id_seq RENAME TO ids");
+    assertThat(restored.queryValue("SELECT allocate_id()")).isEqualTo("1");
+  }
+
   @Test
   void repairsTheSequencesOfAnEarlierRelease() throws Exception {
     takeBackup(

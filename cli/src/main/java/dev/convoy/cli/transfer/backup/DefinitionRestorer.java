@@ -56,7 +56,7 @@ final class DefinitionRestorer {
   private static final Pattern MISSING_ROLE = Pattern.compile(SqlState.UNDEFINED_OBJECT.getCode());
   private static final Pattern MISSING_ROLE_OR_PRIVILEGE =
       Pattern.compile(MISSING_ROLE + "|" + SqlState.INSUFFICIENT_PRIVILEGE.getCode());
-  private static final Pattern INVALID_OWNED_VIEW =
+  private static final Pattern INVALID_OR_DENIED =
       Pattern.compile(INVALID_DEFINITION + "|" + MISSING_ROLE_OR_PRIVILEGE);
   private static final Pattern FAILED_CHECK =
       Pattern.compile(INVALID_DEFINITION + "|42710|" + SqlState.CHECK_VIOLATION.getCode());
@@ -390,7 +390,7 @@ final class DefinitionRestorer {
     Definition owner = step.kind().equals("view") ? viewOwnersByLabel.get(step.table()) : null;
     return owner == null
         ? findFailure(client, step.sql(), INVALID_DEFINITION)
-        : findFailure(client, step.sql() + "; " + owner.sql(), INVALID_OWNED_VIEW);
+        : findFailure(client, step.sql() + "; " + owner.sql(), INVALID_OR_DENIED);
   }
 
   private void grantPrivileges(Client client, Definition step, Pattern toleratedStates)
@@ -423,6 +423,7 @@ final class DefinitionRestorer {
    */
   List<String> completeObjects(Client client) throws SQLException {
     CallQualifier latest = CallQualifier.readFrom(client);
+    bindFunctionBodies(client, latest);
     for (Definition step : steps) {
       if (kindsAfterRows.contains(step.kind())
           && isSelected(step)
@@ -441,6 +442,42 @@ final class DefinitionRestorer {
       }
     }
     return List.copyOf(omissions);
+  }
+
+  /**
+   * A body after RETURN that names a later object, such as an index, was stored as a quoted one,
+   * which follows no rename. It stays so if the object is left out.
+   */
+  private void bindFunctionBodies(Client client, CallQualifier latest) throws SQLException {
+    List<Definition> functions =
+        steps.stream()
+            .filter(step -> step.kind().equals("function") && isSelected(step))
+            .filter(step -> step.sql().endsWith("; END"))
+            .toList();
+    if (functions.isEmpty()) {
+      return;
+    }
+    Set<String> quotedNames = new HashSet<>();
+    client
+        .queryRows(
+            "SELECT schema_name, name FROM convoy.definitions WHERE kind = 'function' AND definition NOT LIKE '%; END'")
+        .forEach(row -> quotedNames.add(removeTypeIds(new TableLabel(row.get(0), row.get(1)).toString())));
+    for (Definition function : functions) {
+      if (quotedNames.contains(removeTypeIds(function.table()))) {
+        var _ =
+            findFailure(
+                client,
+                latest
+                    .qualifyCalls(function.sql())
+                    .replaceFirst("CREATE FUNCTION ", "CREATE OR REPLACE FUNCTION "),
+                INVALID_OR_DENIED);
+      }
+    }
+  }
+
+  /** The ids of the parameter types differ between clusters. */
+  private static String removeTypeIds(String functionLabel) {
+    return functionLabel.replaceAll("#\\d+", "#");
   }
 
   private static List<String> listStatements(Definition definition) {
