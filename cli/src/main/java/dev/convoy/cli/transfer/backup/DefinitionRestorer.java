@@ -461,7 +461,9 @@ final class DefinitionRestorer {
     client
         .queryRows(
             "SELECT schema_name, name FROM convoy.definitions WHERE kind = 'function' AND definition NOT LIKE '%; END'")
-        .forEach(row -> quotedNames.add(removeTypeIds(new TableLabel(row.get(0), row.get(1)).toString())));
+        .forEach(
+            row ->
+                quotedNames.add(removeTypeIds(new TableLabel(row.get(0), row.get(1)).toString())));
     for (Definition function : functions) {
       if (quotedNames.contains(removeTypeIds(function.table()))) {
         var _ =
