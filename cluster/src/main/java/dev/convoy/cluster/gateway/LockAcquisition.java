@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class LockAcquisition {
   private static final long MAX_BACKOFF_MILLIS = 32;
 
-  /** With the backoff, well below the lifetime of a deadlock probe. */
-  private static final long MAX_QUEUE_DELAY_MILLIS = 150;
+  /** The interval of the cancellation checks while other waiters use the permits for polls. */
+  private static final Duration QUEUED_CHECK_INTERVAL = Duration.ofMillis(100);
 
   /** Until then, a request that has met no other transaction does not count as waiting. */
   private static final Duration PROTOCOL_ALLOWANCE = Duration.ofMillis(500);
 
+  private static final int LONG_QUEUE_LENGTH = 64;
   private static final double SILENCE_CHECKS_PER_SECOND = 8;
 
   private final Gateway gateway;
@@ -108,13 +109,39 @@ final class LockAcquisition {
           continue;
         }
       }
-      Set<LockRequest> waitingBlockers = client.getTable().findWaitingBlockers(request, blockers);
+      LockRequest polledRequest = request;
       if (!blockers.isEmpty()) {
-        reportBlockers(blockers, waitingBlockers);
+        // The first poll has no permit, so it omits the expensive probes of a long queue.
+        boolean sendsProbes = hasBeenBlocked || blockers.size() < LONG_QUEUE_LENGTH;
+        reportBlockers(blockers);
+        if (sendsProbes) {
+          breakDeadlock(blockers);
+        }
       }
-      // Each poll reads the whole queue, and the grant of a request far behind is not near.
-      awaitReply(
-          Futures.delay(backoffMillis + Math.min(waitingBlockers.size(), MAX_QUEUE_DELAY_MILLIS)));
+      awaitReply(Futures.delay(backoffMillis));
+      // A request that has moved in its queue has other blockers.
+      if (request.equals(polledRequest)) {
+        awaitPoll(blockers);
+      }
+    }
+  }
+
+  /** A deadlock probe that arrives meanwhile is kept until the next poll. */
+  private void awaitPoll(List<LockRequest> blockers) {
+    CompletableFuture<?> poll = client.requestPoll(blockers);
+    try {
+      while (!Futures.awaitCompletion(poll, QUEUED_CHECK_INTERVAL)) {
+        checkCancellationAndTimeout();
+      }
+    } finally {
+      poll.cancel(false);
+    }
+  }
+
+  private void checkCancellationAndTimeout() {
+    cancellationCheck.run();
+    if (hasBeenBlocked || System.nanoTime() - startNanos > PROTOCOL_ALLOWANCE.toNanos()) {
+      waits.checkLockTimeout(startNanos);
     }
   }
 
@@ -144,7 +171,7 @@ final class LockAcquisition {
     return blockers;
   }
 
-  private void reportBlockers(List<LockRequest> blockers, Set<LockRequest> waitingBlockers) {
+  private void reportBlockers(List<LockRequest> blockers) {
     if (isNoWait) {
       throw new SqlException(
           SqlState.LOCK_NOT_AVAILABLE,
@@ -155,6 +182,10 @@ final class LockAcquisition {
         this,
         new LockStatus.Wait(
             request.lock(), blockers.stream().map(LockRequest::transaction).distinct().toList()));
+  }
+
+  private void breakDeadlock(List<LockRequest> blockers) {
+    Set<LockRequest> waitingBlockers = client.getTable().findWaitingBlockers(request, blockers);
     switch (gateway
         .getDeadlockBreaker()
         .reportTableWait(request, firstRequestNumber, blockers, waitingBlockers, startNanos)) {
@@ -171,10 +202,7 @@ final class LockAcquisition {
   private <T extends @Nullable Object> T awaitReply(CompletableFuture<T> reply) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     do {
-      cancellationCheck.run();
-      if (hasBeenBlocked || System.nanoTime() - startNanos > PROTOCOL_ALLOWANCE.toNanos()) {
-        waits.checkLockTimeout(startNanos);
-      }
+      checkCancellationAndTimeout();
       if (stopwatch.elapsed().compareTo(MetadataClient.TIMEOUT) > 0) {
         throw Futures.createUnavailable(
             "could not lock relation \"%s\": the metadata group did not answer within %d s"

@@ -41,6 +41,13 @@ final class LockClient {
   private final PeerRouter router;
   private final Batcher<Change, List<Long>> batcher =
       new Batcher<>(this::sendBatch, change -> change.requests().size(), MAX_BATCH_SIZE);
+  private final LockPollQueue predecessorPolls = new LockPollQueue();
+
+  /**
+   * Separate, so that the first request of a lock queue does not wait for its successors' polls.
+   */
+  private final LockPollQueue confirmationPolls = new LockPollQueue();
+
   private final AtomicLong lastBatchNumber = new AtomicLong();
   private final AtomicLong lastRequestNumber = new AtomicLong();
 
@@ -114,6 +121,21 @@ final class LockClient {
       }
     }
     return logged.isEmpty() ? CompletableFuture.allOf() : batcher.submit(new Change(logged, true));
+  }
+
+  /**
+   * Returns a future that completes when the waiter for {@code blockers} may poll again: with a
+   * permit, or once its last predecessor is released. The caller cancels it if it stops waiting.
+   */
+  CompletableFuture<?> requestPoll(List<LockRequest> blockers) {
+    if (blockers.isEmpty() || blockers.getLast().lock().mode().isLocal()) {
+      return confirmationPolls.requestPermit(blockers.size());
+    }
+    CompletableFuture<Void> permit = predecessorPolls.requestPermit(blockers.size());
+    CompletableFuture<?> poll =
+        CompletableFuture.anyOf(permit, table.getReleaseFuture(blockers.getLast()));
+    var _ = poll.whenComplete((_, _) -> permit.cancel(false));
+    return poll;
   }
 
   /** See {@link NodeLockTable#confirmRequest}. The result is empty if the node gives no answer. */

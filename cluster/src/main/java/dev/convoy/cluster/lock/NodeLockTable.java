@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One node's copy of the queues, and its local requests. A local request waits for the conflicting
@@ -27,6 +28,11 @@ public final class NodeLockTable {
   private final Table<Long, LockRequest, Set<LockRequest>> localRequests = HashBasedTable.create();
 
   private final SetMultimap<Long, LockRequest> confirmedRequests = HashMultimap.create();
+
+  /** By relation id and logged request, a future that completes when it leaves its queue. */
+  private final Table<Long, LockRequest, CompletableFuture<Void>> releases =
+      HashBasedTable.create();
+
   private long index;
   private long changeIndex;
 
@@ -43,9 +49,30 @@ public final class NodeLockTable {
     for (long relationId : relationIds) {
       List<LockRequest> queue = update.queues().getOrDefault(relationId, List.of());
       queues.compute(relationId, (_, _) -> queue.isEmpty() ? null : queue);
-      confirmedRequests.get(relationId).retainAll(queue);
-      localRequests.row(relationId).values().forEach(predecessors -> predecessors.retainAll(queue));
+      Set<LockRequest> queued = new HashSet<>(queue);
+      confirmedRequests.get(relationId).retainAll(queued);
+      localRequests
+          .row(relationId)
+          .values()
+          .forEach(predecessors -> predecessors.retainAll(queued));
+      releases
+          .row(relationId)
+          .entrySet()
+          .removeIf(
+              release -> !queued.contains(release.getKey()) && release.getValue().complete(null));
     }
+  }
+
+  /**
+   * Returns a future that completes when the logged {@code request} has left this copy of its
+   * queue. Its dependents run under this monitor.
+   */
+  public synchronized CompletableFuture<Void> getReleaseFuture(LockRequest request) {
+    return getQueue(request).contains(request)
+        ? releases
+            .row(request.getRelationId())
+            .computeIfAbsent(request, _ -> new CompletableFuture<>())
+        : CompletableFuture.allOf();
   }
 
   /** Returns the last metadata entry that this copy has. */

@@ -12,6 +12,13 @@ import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +128,49 @@ final class LockFailoverTest {
         isolated.acquireSnapshot().close();
         assertThatThrownBy(() -> isolated.recordRemoval(relationId))
             .hasMessageContaining("out of contact");
+      }
+    }
+  }
+
+  /** stress-2: the polls of thousands of waiters took the CPU that the heartbeats need. */
+  @ParameterizedTest
+  @CsvSource({"SHARE, ACCESS_EXCLUSIVE", "SHARE, ROW_EXCLUSIVE", "ROW_EXCLUSIVE, SHARE"})
+  void limitsThePollRateOfManyWaiters(LockMode heldMode, LockMode requestedMode) throws Exception {
+    int waiterCount = 200;
+    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      CallInterceptor interceptor = new CallInterceptor(cluster, 1);
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      AtomicInteger pollCount = new AtomicInteger();
+      List<Future<?>> waiters = new ArrayList<>();
+      try (Transaction holder = accounts.begin(1)) {
+        lockAccounts(holder, heldMode, false);
+        long startNanos = System.nanoTime();
+        interceptor.setHandler(
+            call -> {
+              if (call.endpointName().equals("metadata.findFinished")) {
+                pollCount.incrementAndGet();
+              }
+              return call.send();
+            });
+        for (int index = 0; index < waiterCount; index++) {
+          waiters.add(
+              executor.submit(
+                  () -> {
+                    try (Transaction waiter = accounts.begin(1)) {
+                      lockAccounts(waiter, requestedMode, false);
+                    }
+                  }));
+        }
+        TestCluster.waitUntil(
+            "each waiter has polled about 3 times", () -> pollCount.get() >= 3 * waiterCount);
+        // The first poll of a waiter needs no permit, and each later one takes 4 ms of the node.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+            .isGreaterThan(Duration.ofMillis(3L * 2 * waiterCount));
+        assertThat(waiters).noneMatch(Future::isDone);
+      }
+      for (Future<?> waiter : waiters) {
+        waiter.get();
       }
     }
   }
