@@ -13,5 +13,11 @@
       <artifactId>convoy-types</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.convoy</groupId>
+      <artifactId>convoy-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
