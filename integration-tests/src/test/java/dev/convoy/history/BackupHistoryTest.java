@@ -75,7 +75,7 @@ class BackupHistoryTest {
           LAYOUT.shardCount() + (index == 2 ? 1 : 0));
     }
     assertThat(HistoryChecker.findViolations(history))
-        .filteredOn(violation -> violation.promise() != Promise.AVAILABILITY)
+        .filteredOn(violation -> !Promise.LOAD_DEPENDENT.contains(violation.promise()))
         .isEmpty();
   }
 

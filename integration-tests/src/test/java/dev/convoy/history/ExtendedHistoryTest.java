@@ -15,12 +15,11 @@ import org.junit.jupiter.api.io.TempDir;
 class ExtendedHistoryTest {
   private static final long SEED = 1;
 
-  /** Only bin/check-history judges their availability, which depends on the machine's load. */
   @Test
   void staysCorrectThroughOneFaultOfEachExtendedKind(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    List<FaultKind> kinds = new ArrayList<>(FaultKind.listAvailable(Suite.EXTENDED));
-    kinds.removeAll(FaultKind.listAvailable(Suite.BASIC));
+    List<FaultKind> kinds = new ArrayList<>(FaultKind.listKinds(Suite.EXTENDED));
+    kinds.removeAll(FaultKind.listKinds(Suite.BASIC));
     // PowerLossTest runs it, and reports if it cannot.
     kinds.remove(FaultKind.POWER_LOSS);
     History history = checkHistory(directory, Suite.EXTENDED, kinds);
@@ -64,7 +63,7 @@ class ExtendedHistoryTest {
     }
     List<Violation> violations =
         HistoryChecker.findViolations(history).stream()
-            .filter(violation -> violation.promise() != Promise.AVAILABILITY)
+            .filter(violation -> !Promise.LOAD_DEPENDENT.contains(violation.promise()))
             .toList();
     assertThat(violations)
         .withFailMessage(() -> directory + ": " + HistorySummary.formatSummary(history, violations))

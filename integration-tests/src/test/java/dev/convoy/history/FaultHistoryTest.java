@@ -6,17 +6,26 @@ import dev.convoy.testsupport.PortRange;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class FaultHistoryTest {
   private static final long SEED = 1;
+  private static final FaultSelection FAULTS = new FaultSelection(FaultKind.listKinds(Suite.BASIC));
+
+  @TestFactory
+  Stream<DynamicTest> reportsUnavailableFaults() {
+    return FAULTS.createSkippedTests();
+  }
 
   @Test
   void keepsEveryPromiseThroughOneFaultOfEachKind(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    List<FaultKind> kinds = FaultKind.listAvailable(Suite.BASIC);
+    List<FaultKind> kinds = FAULTS.listAvailableKinds();
     History history =
         HistoryMain.recordHistory(
             directory,

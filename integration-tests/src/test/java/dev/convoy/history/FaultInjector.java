@@ -23,6 +23,7 @@ final class FaultInjector {
   private static final int MAX_GAP_MILLISECONDS = 1500;
   private static final int FLAP_COUNT = 5;
   private static final int MAX_BRIEF_FAILURE_MILLISECONDS = 1500;
+  private static final String REPLACEMENT_DETAILS = " (the duplicate replaced the target)";
   private static final int RESET_COUNT = 3;
   private static final int CORRUPT_FILE_COUNT = 3;
   private static final Duration OVERLAP_TIMEOUT = Duration.ofSeconds(15);
@@ -116,7 +117,8 @@ final class FaultInjector {
             + details;
     Set<Integer> affectedNodeIds =
         switch (kind) {
-          case CLOCK_JUMP, DUPLICATE_PROCESS, REMOVE_RECEIVER -> Set.of();
+          case CLOCK_JUMP, REMOVE_RECEIVER -> Set.of();
+          case DUPLICATE_PROCESS -> details.equals(REPLACEMENT_DETAILS) ? Set.of(target) : Set.of();
           case KILL_ZONE, ISOLATE_ZONE -> Set.copyOf(selectZone(kind));
           case FLAPPING_LINKS,
               CORRUPT_LOGS,
@@ -248,8 +250,11 @@ final class FaultInjector {
           blockLinks((source, destination) -> source == target && destination == other, duration);
       case BRIEF_LINK_FAILURES -> failLinksBriefly(target, faultRandom);
       case RESET_LINK -> resetLink(target, other, faultRandom);
-      case DUPLICATE_PROCESS ->
-          new SecondProcessFaults(cluster, history, target).startDuplicate(duration);
+      case DUPLICATE_PROCESS -> {
+        return new SecondProcessFaults(cluster, history, target).startDuplicate(duration)
+            ? REPLACEMENT_DETAILS
+            : "";
+      }
       case REPLACE_PAUSED_NODE ->
           new SecondProcessFaults(cluster, history, target).replacePausedNode(other, duration);
       case REMOVE_RECEIVER -> removeReceiver(target, duration.dividedBy(2));

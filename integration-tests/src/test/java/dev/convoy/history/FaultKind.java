@@ -2,6 +2,7 @@ package dev.convoy.history;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The injected faults. Every node is a gateway; the target is a random node, a shard's leader or
@@ -85,16 +86,19 @@ enum FaultKind {
    */
   RESHARD;
 
-  /**
-   * Returns the kinds of {@code suite} that this machine can inject without zones or another shard
-   * count.
-   */
-  static List<FaultKind> listAvailable(Suite suite) {
+  /** Returns the kinds of {@code suite} that need neither zones nor another shard count. */
+  static List<FaultKind> listKinds(Suite suite) {
     return Arrays.stream(values())
         .filter(kind -> kind != KILL_ZONE && kind != ISOLATE_ZONE && kind != RESHARD)
-        .filter(kind -> kind != CLOCK_JUMP || FaultyCluster.findClockLibrary().isPresent())
-        .filter(kind -> kind != POWER_LOSS || LoopVolume.findUnavailabilityReason().isEmpty())
         .filter(kind -> suite != Suite.BASIC || kind.compareTo(ONE_WAY_LINK) < 0)
         .toList();
+  }
+
+  /** Returns why this machine cannot inject this kind, if it cannot. */
+  Optional<String> findUnavailabilityReason() {
+    if (this == CLOCK_JUMP && FaultyCluster.findClockLibrary().isEmpty()) {
+      return Optional.of("the property convoy.faketime does not name libfaketimeMT.so.1");
+    }
+    return this == POWER_LOSS ? LoopVolume.findUnavailabilityReason() : Optional.empty();
   }
 }

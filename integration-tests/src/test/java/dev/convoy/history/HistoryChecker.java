@@ -177,10 +177,12 @@ final class HistoryChecker {
                         && fault.startTime() <= span.endTime()
                         && span.startTime() <= fault.endTime());
     boolean isInternal = failure.sqlState().equals("XX000");
+    Promise availability =
+        failure.sqlState().equals("57014") ? Promise.NO_TIMEOUT : Promise.AVAILABILITY;
     if (isInternal || (!isAffected && !isConflict(failure))) {
       violations.add(
           new Violation(
-              isInternal ? Promise.EXPLICIT_ERRORS : Promise.AVAILABILITY,
+              isInternal ? Promise.EXPLICIT_ERRORS : availability,
               failure.operation()
                   + " "
                   + history.formatSpan(span)

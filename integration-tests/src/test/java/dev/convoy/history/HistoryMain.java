@@ -127,7 +127,17 @@ public final class HistoryMain implements Callable<Integer> {
     if (durationSeconds > 0) {
       return checkExternalCluster() ? 0 : 1;
     }
-    List<FaultKind> kinds = selectedKinds != null ? selectedKinds : FaultKind.listAvailable(suite);
+    FaultSelection faults =
+        new FaultSelection(selectedKinds != null ? selectedKinds : FaultKind.listKinds(suite));
+    faults.listSkipMessages().forEach(System.out::println);
+    List<FaultKind> kinds = new ArrayList<>(faults.listAvailableKinds());
+    if (usesTls && kinds.removeIf(kind -> kind == FaultKind.CLOCK_JUMP)) {
+      System.out.println("CLOCK_JUMP is not injected: this check does not combine it with --tls");
+    }
+    if (kinds.isEmpty()) {
+      System.out.println("FAILED: none of " + faults.requestedKinds() + " can be injected");
+      return 1;
+    }
     int injectedCount = 0;
     int violationCount = 0;
     for (long seed = firstSeed; injectedCount < faultCount; seed++) {
@@ -141,9 +151,7 @@ public final class HistoryMain implements Callable<Integer> {
               usesTls,
               seed,
               suite,
-              usesTls
-                  ? kinds.stream().filter(kind -> kind != FaultKind.CLOCK_JUMP).toList()
-                  : kinds,
+              kinds,
               Math.min(faultsPerCluster, faultCount - injectedCount),
               nodeOptions);
       history.violations.addAll(

@@ -1,5 +1,7 @@
 package dev.convoy.history;
 
+import java.util.Set;
+
 /** What the documentation promises about concurrency and faults. */
 enum Promise {
   CORRECT_ANSWER(
@@ -22,15 +24,20 @@ enum Promise {
   EXPLICIT_ERRORS("A fault never surfaces as an internal error."),
   AVAILABILITY(
       "While every group has a majority, the clients of the other nodes get no error except 40001."),
+  NO_TIMEOUT("As AVAILABILITY, for the clients' statement_timeout (57014)."),
   WRITES_RESUME("After one node is killed, writes resume within 3 s."),
   RESTART_WITHOUT_PEER(
       "With one node dead, reads and writes resume within 30 s of another's restart, unless it crashed, its machine rebooted, and both are among three metadata members."),
   RECOVERY(
       "After a fault ends every node recovers by itself, also from an old, empty or corrupt disk, and no row stays locked."),
   ONE_PROCESS("Of two processes with one node id, one is fenced."),
+  FIRST_PROCESS_STAYS("A second process does not replace one that answers a ping within 2 s."),
   INDEX_BUILD("An index build ends with a ready index, whichever nodes fail, and fails no write."),
   RELEASE(
       "Finished, failed and orphaned statements release their memory, files, snapshots and prepares.");
+
+  /** An overloaded machine breaks these without a bug. */
+  static final Set<Promise> LOAD_DEPENDENT = Set.of(NO_TIMEOUT, FIRST_PROCESS_STAYS);
 
   private final String description;
 

@@ -12,17 +12,21 @@ record SecondProcessFaults(FaultyCluster cluster, History history, int nodeId) {
   /** Long enough for each side of a partition to elect leaders and commit. */
   private static final Duration MIN_PARTITION_DURATION = Duration.ofSeconds(4);
 
-  /** Starts a second process with an empty disk beside the running one. */
-  void startDuplicate(Duration duration) throws IOException, InterruptedException {
+  /**
+   * Starts a second process with an empty disk. Returns whether it has replaced the running one.
+   */
+  boolean startDuplicate(Duration duration) throws IOException, InterruptedException {
     int secondId = cluster.startSecondProcess(nodeId);
     requireFencing(List.of(nodeId, secondId));
     Thread.sleep(duration);
     cluster.killNodes(List.of(secondId));
-    if (cluster.isFenced(nodeId)) {
-      // It missed a ping. The errors of its clients count as violations of availability.
+    boolean isReplaced = cluster.isFenced(nodeId);
+    if (isReplaced) {
+      reportViolation(Promise.FIRST_PROCESS_STAYS, "a duplicate replaced node " + nodeId);
       cluster.killNodes(List.of(nodeId));
       cluster.startNode(nodeId);
     }
+    return isReplaced;
   }
 
   /**
