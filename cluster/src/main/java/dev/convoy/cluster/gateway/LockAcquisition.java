@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class LockAcquisition {
   private static final long MAX_BACKOFF_MILLIS = 32;
 
-  /** The interval of the cancellation checks while other waiters use the permits for polls. */
-  private static final Duration QUEUED_CHECK_INTERVAL = Duration.ofMillis(100);
+  /** The longest time between two cancellation checks. Thousands of waiters may make them. */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
   /** Until then, a request that has met no other transaction does not count as waiting. */
   private static final Duration PROTOCOL_ALLOWANCE = Duration.ofMillis(500);
@@ -130,7 +130,7 @@ final class LockAcquisition {
   private void awaitPoll(List<LockRequest> blockers) {
     CompletableFuture<?> poll = client.requestPoll(blockers);
     try {
-      while (!Futures.awaitCompletion(poll, QUEUED_CHECK_INTERVAL)) {
+      while (!Futures.awaitCompletion(poll, CHECK_INTERVAL)) {
         checkCancellationAndTimeout();
       }
     } finally {
@@ -208,7 +208,7 @@ final class LockAcquisition {
             "could not lock relation \"%s\": the metadata group did not answer within %d s"
                 .formatted(relationName, MetadataClient.TIMEOUT.toSeconds()));
       }
-    } while (!Futures.awaitCompletion(reply, Duration.ofMillis(MAX_BACKOFF_MILLIS)));
+    } while (!Futures.awaitCompletion(reply, CHECK_INTERVAL));
     return Futures.await(reply);
   }
 }

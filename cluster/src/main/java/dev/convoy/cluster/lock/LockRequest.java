@@ -28,6 +28,10 @@ public record LockRequest(
    * waits for one of {@code heldModes}, since waiting behind that would be a deadlock.
    */
   int findInsertionIndex(List<LockRequest> queue) {
+    // The metadata group applies this for each request, while all commits wait.
+    if (heldModes.isEmpty()) {
+      return queue.size();
+    }
     int index =
         Iterables.indexOf(
             queue,
