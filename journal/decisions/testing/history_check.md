@@ -179,7 +179,7 @@ Against 1ab9eb4e, six extended faults on three nodes (seed 31100) found three of
 | 4 transactions that missed their own rows | [transactions-6](../../fixes/transactions/own_writes_after_rewrite_transactions-6.md) |
 | 2 processes that were never fenced, and 258 errors without an affected node | [leads-1](../../fixes/cluster/two_processes_one_node_id_leads-1.md) |
 
-`ExtendedHistoryTest` does not judge availability: on a loaded machine, a duplicate may replace a process that misses a ping for 2 s.
+On a loaded machine, a duplicate may replace a process that misses a ping for 2 s. `ExtendedHistoryTest` [does not judge that](../../fixes/testing/discarded_availability_N63.md).
 
 The first long run hung in the check itself, as it stopped its cluster. A node had exited minutes earlier, a thread of another process had its id by then, and `Process.onExit` waited for that thread.
 

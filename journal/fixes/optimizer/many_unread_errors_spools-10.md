@@ -20,5 +20,5 @@ Found by an independent tester (a model).
 
 **Cost.** A data error that is logged has no stack trace.
 
-**What remains.** One or two exceptions for each failing row (`KnownCaughtErrorsIssueTest`). Joining with the keys first was not tried: every query without
+**What remains.** One or two exceptions for each failing row ([`KnownCaughtErrorsIssueTest`](../testing/deleted_known_issue_test_N69.md)). Joining with the keys first was not tried: every query without
 an error would pay for that join.
