@@ -8,6 +8,8 @@ Found by independent test, journey-3.
 
 **Fix.** While a transaction has a provisional write, its waits for index rows neither send nor forward probes. The final reply either ends the transaction, or starts the detection. Waiting for that reply before the index writes would add a round of replication to each commit.
 
+The first version still reported one wait: that of the final reply, which is blocked by the new holder. It could forward the holder's probe, and the test failed once on a busy machine. That reply now reports nothing.
+
 **Test.** `PipelinedPrepareTest.failsOnlyTheTransactionThatLostItsLockInAnIndexDeadlock`.
 
 **Cost.** A deadlock on a unique index is found only after the transaction's pipelined writes are logged. Not measured.

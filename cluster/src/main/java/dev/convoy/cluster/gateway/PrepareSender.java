@@ -278,7 +278,9 @@ final class PrepareSender {
     private DeadlockBreaker.Action reportWait(CommandResult.Blocked blocked) {
       // The holder may have taken a table row whose provisional lock this transaction has lost. The
       // final reply then ends this transaction, so the holder must not fail for the cycle.
-      if (write.table().isIndexStorage() && waits.hasProvisionalWrites()) {
+      // That reply is itself a blocked one, for a request that has already succeeded.
+      if (request.getResult().isDone()
+          || (write.table().isIndexStorage() && waits.hasProvisionalWrites())) {
         return DeadlockBreaker.Action.WAIT;
       }
       // A background write belongs to an earlier statement, which cannot restart.
