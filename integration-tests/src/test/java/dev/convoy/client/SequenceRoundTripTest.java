@@ -102,7 +102,19 @@ final class SequenceRoundTripTest {
     // A batch of rows would make all calls of nextval before the first setval.
     client.assertFails("0A000", "SELECT setval('bin_ids', nextval('bin_ids') + 1) FROM crates");
     assertThat(client.queryValue("SELECT setval('bin_ids', nextval('bin_ids') + 1)"))
-        .isEqualTo("104");
+        .isEqualTo("106");
+  }
+
+  @Test
+  void refusesNextvalBesideSetvalOnlyForSeveralRows() throws SQLException {
+    client.execute("CREATE SEQUENCE box_ids");
+    assertThat(
+            client.queryValue(
+                "SELECT setval('box_ids', nextval('box_ids') + id) FROM crates WHERE id = 99"))
+        .isEqualTo("100");
+    String name = "left('box_ids', id + 7)";
+    client.assertFails("0A000", "SELECT setval(%s, nextval(%1$s) + 1) FROM crates".formatted(name));
+    client.assertFails("0A000", "SELECT setval(%s, id), nextval(%1$s) FROM crates".formatted(name));
   }
 
   @Test
@@ -112,23 +124,29 @@ final class SequenceRoundTripTest {
     assertThat(client.queryValue("SELECT last_value FROM tag_ids")).isEqualTo("99");
   }
 
-  @Test
-  void returnsNoValueTwiceBesideReservationsOfOtherNodes() throws Exception {
+  /** The statements use nine tenths of the cyclic sequence. */
+  @ParameterizedTest
+  @CsvSource({"MAXVALUE 20000, 6, 1000", "MAXVALUE 9999 CYCLE, 3, 3000"})
+  void returnsNoValueTwiceBesideReservationsOfOtherNodes(
+      String options, int loadCount, int rowCount) throws Exception {
     client.execute(
-        "CREATE SEQUENCE seal_ids MAXVALUE 20000; CREATE TABLE seals (id integer PRIMARY KEY)");
+        "DROP TABLE IF EXISTS seals; DROP SEQUENCE IF EXISTS seal_ids; CREATE SEQUENCE seal_ids %s; CREATE TABLE seals (id integer PRIMARY KEY)"
+            .formatted(options));
     List<Callable<Long>> loads = new ArrayList<>();
-    for (int index = 0; index < 2 * NODE_COUNT; index++) {
+    for (int index = 0; index < loadCount; index++) {
       int nodeId = index % NODE_COUNT + 1;
       loads.add(
           () -> {
             try (SqlClient loader = cluster.connectAs(nodeId, "convoy")) {
-              return loader.execute("INSERT INTO seals SELECT nextval('seal_ids') FROM crates");
+              return loader.execute(
+                  "INSERT INTO seals SELECT nextval('seal_ids') FROM generate_series(1, %d)"
+                      .formatted(rowCount));
             }
           });
     }
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<Long> load : executor.invokeAll(loads)) {
-        assertThat(load.get()).isEqualTo(ROW_COUNT);
+        assertThat(load.get()).isEqualTo(rowCount);
       }
     }
   }

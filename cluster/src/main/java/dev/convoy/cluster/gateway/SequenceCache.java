@@ -214,7 +214,10 @@ final class SequenceCache implements Sequences {
         remainingCount = 0;
         long valueCount =
             reservedCount > 0
-                ? reserveValues(sequence, Math.max(reservedCount, blockSize), cancellationCheck)
+                ? reserveValues(
+                    sequence,
+                    Math.max(reservedCount, limitBlockSize(sequence, blockSize)),
+                    cancellationCheck)
                 : allocateValues(sequence, blockSize, cancellationCheck);
         lockCheck.run();
         options = sequence.options();
@@ -226,6 +229,11 @@ final class SequenceCache implements Sequences {
       remainingCount--;
       position = position.advance(sequence, 1);
       return position.lastValue();
+    }
+
+    /** The metadata group applies this limit to a block, but not to a reservation. */
+    private long limitBlockSize(RelationDescriptor.Sequence sequence, long blockSize) {
+      return Math.min(blockSize, sequence.options().getMaxBlockSize(position.lastValue()));
     }
 
     /** Returns the number of values. */

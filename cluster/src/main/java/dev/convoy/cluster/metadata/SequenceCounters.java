@@ -28,12 +28,6 @@ final class SequenceCounters {
   /** More values than the lost end of a log can have allocated: 30 hours at 10 million a second. */
   private static final long VALUES_PER_ERA = 1L << 40;
 
-  /**
-   * A node's cached values are of no use to the others, so a block takes at most this part of the
-   * rest.
-   */
-  private static final long MIN_BLOCK_COUNT = 1024;
-
   private static final int MAX_NONCE_COUNT = 16;
 
   static final int MAX_DROPPED_COUNT = 10_000;
@@ -80,8 +74,7 @@ final class SequenceCounters {
     }
     SequenceOptions options = sequence.options();
     long firstValue = counter.position().advance(sequence, 1).lastValue();
-    long furtherCount =
-        Math.min(maxCount - 1, options.countValuesAfter(firstValue) / MIN_BLOCK_COUNT);
+    long furtherCount = Math.min(maxCount, options.getMaxBlockSize(firstValue)) - 1;
     SequencePosition position =
         new SequencePosition(firstValue + furtherCount * options.increment(), true);
     putCounter(new Counter(counter.key(), position, false, counter.nonces()));

@@ -58,16 +58,6 @@ final class SequenceOrder {
             "currval or lastval in a statement that advances the sequence for several rows");
       }
     }
-    for (SequenceCall call : distinctRepeatedCalls) {
-      if (call.functionName().equals("setval")
-          && call.sequenceName() != null
-          && distinctRepeatedCalls.contains(new SequenceCall("nextval", call.sequenceName()))) {
-        throw SqlException.createUnsupported(
-            "calling both nextval and setval of sequence "
-                + call.sequenceName()
-                + " for each of several rows");
-      }
-    }
   }
 
   private static void collectCalls(

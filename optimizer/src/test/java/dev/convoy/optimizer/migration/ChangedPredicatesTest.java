@@ -24,7 +24,12 @@ final class ChangedPredicatesTest {
         "name ~ '[[:upper:]]'",
         "note #>> '{}' = '1'",
         "CAST(history AS time[]) IS NULL",
-        "ends_at > '2011-03-27 02:30 MSK'"
+        "ends_at > '2011-03-27 02:30 MSK'",
+        "name ILIKE 'ab' /* padded */ ::char(4)",
+        "name ~ note",
+        "name !~* 'a' || note",
+        "name SIMILAR TO note",
+        "regexp_like(name, note)"
       })
   void recognizesAChangedOperation(String predicateSql) {
     assertThat(createIndex(predicateSql, 2).hasKnownRows()).isFalse();
@@ -48,6 +53,9 @@ final class ChangedPredicatesTest {
   @ValueSource(
       strings = {
         "name ILIKE 'a%'",
+        "name ~* '^a'",
+        "name ~~ note",
+        "regexp_like(name, '^a')",
         "note::jsonb #>> '{a}' = '1'",
         "ends_at::timestamp IS NULL",
         "name <> '--' /* no placeholder */",

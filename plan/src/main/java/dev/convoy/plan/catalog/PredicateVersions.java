@@ -23,13 +23,15 @@ public final class PredicateVersions {
             (?:::|\\bAS\\b|\\.)\\s*"?(?:bytea|json\\b|_time\\b|time"?\\s*(?:\\[|ARRAY|without|\\())
           | (?:\\bILIKE\\b|~~\\*)(?!\\s*'[^']*+'(?!\\s*(?:::|')))
           | \\#>>?+(?!\\s*'\\{\\w) | :(?:upper|lower): | \\bMSK\\b
+          | (?:[\\w)"'/]\\s*!?~(?!~)\\*?+|\\bSIMILAR\\s+TO\\b)(?!\\s*'[^']*+'(?!\\s*(?:\\|\\||')))
+          | \\bregexp_\\w+\\s*\\((?![^,()']*+,\\s*'[^']*+'\\s*[,)])
           """);
 
-  /** A comment can separate the tokens of a cast. */
+  /** A comment can separate the tokens of a cast, or a pattern from its cast. */
   private static final Pattern COMMENT_START = Pattern.compile("--|/\\*");
 
-  private static final Pattern CHANGED_TYPE_NAME =
-      Pattern.compile("(?i)\\b(?:bytea|json|_?time)\\b");
+  private static final Pattern CHANGED_TOKEN =
+      Pattern.compile("(?i)\\b(?:bytea|json|_?time|ILIKE)\\b|~");
 
   private PredicateVersions() {}
 
@@ -67,6 +69,6 @@ public final class PredicateVersions {
   /** Returns whether version 3 may select other rows than version 2. */
   public static boolean hasChangedOperation(String predicateSql) {
     return CHANGED_TEXT_OPERATION.matcher(predicateSql).find()
-        || (mayHaveComment(predicateSql) && CHANGED_TYPE_NAME.matcher(predicateSql).find());
+        || (mayHaveComment(predicateSql) && CHANGED_TOKEN.matcher(predicateSql).find());
   }
 }

@@ -25,6 +25,12 @@ public record SequenceOptions(
     boolean isCyclic,
     long restartId,
     long restartValue) {
+  /**
+   * A node's cached values are of no use to the others, so a block takes at most this part of the
+   * rest.
+   */
+  private static final long MIN_BLOCK_COUNT = 1024;
+
   public long getLimit() {
     return increment > 0 ? maxValue : minValue;
   }
@@ -79,5 +85,10 @@ public record SequenceOptions(
           "%s value (%d) must be between MINVALUE (%d) and MAXVALUE (%d)"
               .formatted(parameterName, value, minValue, maxValue));
     }
+  }
+
+  /** Returns how many values, from {@code firstValue} on, a node may cache. */
+  public long getMaxBlockSize(long firstValue) {
+    return countValuesAfter(firstValue) / MIN_BLOCK_COUNT + 1;
   }
 }

@@ -1,11 +1,15 @@
 package dev.convoy.server.statement;
 
+import com.google.common.math.LongMath;
 import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.plan.catalog.RelationDescriptor.Sequence;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.io.ClusterVersion;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +23,16 @@ final class SequenceRequests {
    */
   private static final int MAX_PLAIN_COUNT = 24;
 
-  private static final int FIRST_RESERVATION_BITS = 5;
+  private static final int MIN_RESERVED_COUNT = 8;
 
-  /** Reservations double in size until they halve the remaining values: each at most 64 times. */
-  private static final int MAX_BLOCK_COUNT = MAX_PLAIN_COUNT + 2 * Long.SIZE;
+  /**
+   * A reservation has this fraction of the earlier ones' values. Its unused values are lost to the
+   * other nodes if one of them has taken later ones.
+   */
+  private static final int RESERVATION_DIVISOR = 16;
+
+  /** Twelve reservations double the total, which leaves 64 for halving the remaining values. */
+  private static final int MAX_BLOCK_COUNT = MAX_PLAIN_COUNT + 12 * Long.SIZE;
 
   /** A change of a counter, and the check of the locks that follows it. */
   private static final int REQUESTS_PER_CHANGE = 2;
@@ -34,11 +44,19 @@ final class SequenceRequests {
   private final StatementContext context;
   private final Map<Sequence, Usage> usages = new LinkedHashMap<>();
 
+  private enum CallKind {
+    NEXTVAL,
+    SETVAL
+  }
+
   private static final class Usage {
     int blockCount;
     int setCount;
     int readCount;
+    long totalReservedCount;
     boolean hasReservation;
+    @Nullable CallKind lastKind;
+    final Set<CallKind> repeatedKinds = EnumSet.noneOf(CallKind.class);
 
     /** The position as the statement last saw or set it; null if it must be read. */
     @Nullable SequencePosition position;
@@ -52,7 +70,7 @@ final class SequenceRequests {
   }
 
   long allocateValue(Sequence sequence) {
-    Usage usage = getUsage(sequence);
+    Usage usage = recordCall(sequence, CallKind.NEXTVAL);
     if (usage.isPositionDeferred && usage.position != null) {
       usage.position = usage.position.advance(sequence, 1);
       return usage.position.lastValue();
@@ -61,9 +79,7 @@ final class SequenceRequests {
         usage.blockCount < MAX_PLAIN_COUNT
                 || !context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.V5)
             ? 0
-            : 1L
-                << Math.min(
-                    FIRST_RESERVATION_BITS + usage.blockCount - MAX_PLAIN_COUNT, Long.SIZE - 2);
+            : Math.max(MIN_RESERVED_COUNT, usage.totalReservedCount / RESERVATION_DIVISOR);
     long value =
         getCounters()
             .allocateValue(
@@ -71,6 +87,8 @@ final class SequenceRequests {
                 reservedCount,
                 () -> {
                   usage.blockCount++;
+                  usage.totalReservedCount =
+                      LongMath.saturatedAdd(usage.totalReservedCount, reservedCount);
                   usage.hasReservation |= reservedCount > 0;
                   finishChange();
                 },
@@ -91,7 +109,7 @@ final class SequenceRequests {
 
   /** Later calls take effect together, in {@link #finish}. */
   void setPosition(Sequence sequence, SequencePosition position) {
-    Usage usage = getUsage(sequence);
+    Usage usage = recordCall(sequence, CallKind.SETVAL);
     usage.position = position;
     usage.isPositionDeferred = usage.setCount >= MAX_PLAIN_COUNT;
     if (!usage.isPositionDeferred) {
@@ -127,6 +145,25 @@ final class SequenceRequests {
   private void finishChange() {
     context.trace().addSequenceRequests(REQUESTS_PER_CHANGE);
     context.transaction().getLocks().requireHeldLocks();
+  }
+
+  /**
+   * PostgreSQL alternates the calls of two expressions row by row, whereas a batch makes all calls
+   * of one first. Raises 0A000 once both kinds of call have been repeated without the other.
+   */
+  private Usage recordCall(Sequence sequence, CallKind kind) {
+    Usage usage = getUsage(sequence);
+    if (kind == usage.lastKind) {
+      usage.repeatedKinds.add(kind);
+    }
+    usage.lastKind = kind;
+    if (usage.repeatedKinds.size() > 1) {
+      throw SqlException.createUnsupported(
+          "calling both nextval and setval of sequence \""
+              + sequence.name()
+              + "\" for each of several rows");
+    }
+    return usage;
   }
 
   private Usage getUsage(Sequence sequence) {
