@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -236,17 +237,46 @@ final class RestorableBackupTest {
   }
 
   @Test
-  void listsNoPositionThatSetvalHasLoweredAfterTheSnapshot() throws SQLException {
+  void listsNoPositionThatSetvalHasLoweredAfterTheSnapshot() throws Exception {
     String query = "SELECT definition FROM convoy.definitions WHERE kind = 'sequence'";
     original.execute("CREATE SEQUENCE ids; SELECT setval('ids', 7)");
     try (SqlClient reader = source.connectAs(1, "convoy")) {
       reader.execute("SELECT convoy_retain_snapshot(1); SET convoy.snapshot_id = 1");
       assertThat(reader.queryValue(query)).endsWith(", 7, true)");
       original.execute("SELECT setval('ids', 1, false)");
-      assertThat(reader.assertFails("40001", query)).contains("ids");
+      // The query must succeed, or any role could fail every backup with setval.
+      String definition = reader.queryValue(query);
+      KnownIssues.expectFailure("runbook-8", () -> assertThat(definition).endsWith(", 7, true)"));
     } finally {
       original.execute("SELECT convoy_release_snapshot(1)");
     }
+  }
+
+  @Test
+  void backsUpBesideTheUnfinishedRestoreOfAnOrdinaryRole() throws Exception {
+    original.execute(
+        "CREATE USER analyst; GRANT CREATE ON SCHEMA public TO analyst; CREATE TABLE lanes AS SELECT 1");
+    try (SqlClient analyst = source.connectAs(1, "analyst")) {
+      analyst.execute("CREATE TABLE bills AS SELECT generate_series(1, 10) AS id");
+      original.execute("GRANT SELECT ON lanes TO analyst");
+      runCommand(source, "backup", LOGICAL, backup, "--user=analyst").getCheckedOutput();
+      analyst.execute("DROP TABLE bills");
+    }
+    invertLastByte(backup.resolve("part-1.copy.gz"));
+    assertThat(
+            runCommand(source, "restore", LOGICAL, backup, "--table=bills", "--user=analyst")
+                .exitStatus())
+        .isEqualTo(1);
+    original.assertFails("55000", "TABLE bills");
+    assertThat(
+            runCommand(source, "backup", LOGICAL, backup.resolveSibling("all")).getCheckedOutput())
+        .containsOnlyOnce("is not completely restored")
+        .contains("table bills is not", "lanes: 1 rows");
+    String output =
+        runCommand(source, "backup", REPOSITORY, backup.resolveSibling("repository"))
+            .getCheckedOutput();
+    KnownIssues.expectFailure(
+        "manifest-1", () -> assertThat(output).contains("is not completely restored"));
   }
 
   @Test
@@ -573,7 +603,7 @@ final class RestorableBackupTest {
         kind,
         """
         CREATE TABLE bills AS SELECT 100 AS net, 119 AS gross; CREATE MATERIALIZED VIEW copies AS SELECT * FROM bills;
-        CREATE MATERIALIZED VIEW totals AS SELECT count(*), sum(net * gross) FROM bills""");
+        CREATE MATERIALIZED VIEW totals AS SELECT count(*), sum(net) * sum(gross) AS product FROM bills""");
     restored.execute("CREATE TABLE bills (gross integer, net integer)");
     assertThat(restoreBackup(kind, "--table=copies").output())
         .contains("now [gross, net] instead of [net, gross]");

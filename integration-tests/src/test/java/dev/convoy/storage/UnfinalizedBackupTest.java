@@ -56,6 +56,20 @@ final class UnfinalizedBackupTest {
   }
 
   @Test
+  void marksNoTableOfALogicalRestore(@TempDir Path directory) throws SQLException {
+    client.execute("CREATE TABLE parcels AS SELECT 1 AS id");
+    try (SqlClient marker = cluster.connectAs(1, "convoy")) {
+      marker.execute("SET convoy.restore_mode = mark");
+      assertThat(marker.assertFails("55000", "COPY parcels FROM STDIN"))
+          .contains("finalize-upgrade");
+    }
+    Format4Fixture.runCommand(cluster, "backup", "--directory=" + directory);
+    client.execute("DROP TABLE parcels");
+    Format4Fixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=parcels");
+    assertThat(client.queryRows("TABLE parcels")).containsExactly("1");
+  }
+
+  @Test
   void translatesTheOidsInARepository(@TempDir Path directory) throws SQLException {
     client.execute(
         "CREATE TABLE lanes (id integer); CREATE TABLE events (relation regclass); INSERT INTO events VALUES ('lanes')");

@@ -3,7 +3,6 @@ package dev.convoy.server.system;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.AccessControlList;
-import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.binder.SearchPath;
@@ -111,32 +110,26 @@ public record SystemContext(
   }
 
   /**
-   * For a snapshot without uncommitted objects. The positions of sequences are the latest ones, so
-   * this raises 40001 if one may precede that of the snapshot: after setval, or after a drop, which
-   * below cluster version 5 removes the counter.
+   * For a snapshot without uncommitted objects. Below cluster version 5 a drop removes the counter
+   * of a sequence, so this raises 40001 if one has followed the snapshot.
    */
   private List<Definition> listCommittedDefinitions() {
     List<Definition> definitions = new DefinitionLister(this).listDefinitions();
+    if (snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      return definitions;
+    }
     try (Snapshot latest = cluster.acquireSnapshot()) {
       for (RelationDescriptor object : Securable.listOwnableObjects(snapshot.getCatalog())) {
         if (object instanceof RelationDescriptor.Sequence
-            && !hasOnlyAdvanced(object.relationId(), latest.getContents())) {
+            && latest.getContents().findRelation(object.relationId()).isEmpty()) {
           throw new SqlException(
               SqlState.SERIALIZATION_FAILURE,
-              "the position of sequence \"%s\" is unknown, because it was set or dropped after the snapshot; use a new snapshot"
+              "the position of sequence \"%s\" is unknown, because it was dropped after the snapshot; use a new snapshot, or finalize the upgrade"
                   .formatted(object.name()));
         }
       }
     }
     return definitions;
-  }
-
-  private boolean hasOnlyAdvanced(long sequenceId, CatalogContents latest) {
-    return latest.findRelation(sequenceId).isEmpty()
-        ? snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)
-        : latest
-            .find(CatalogMap.SEQUENCE_RESETS, sequenceId)
-            .equals(snapshot.getContents().find(CatalogMap.SEQUENCE_RESETS, sequenceId));
   }
 
   public List<BackupCatalog.Definition> listDefinitions() {

@@ -168,10 +168,7 @@ public final class BackupCommand implements Callable<Integer> {
     return storePlan(new BackupManifest(snapshotId, UNKNOWN_VERSION, List.of(), List.of()));
   }
 
-  /**
-   * Takes a new snapshot if a concurrent drop or setval has made the position of a sequence
-   * unknown.
-   */
+  /** Takes a new snapshot if a concurrent drop has made the position of a sequence unknown. */
   private BackupManifest createPlanWithRetries(Client client, int snapshotId)
       throws IOException, SQLException {
     for (int attemptNumber = 1; ; attemptNumber++) {
@@ -222,7 +219,7 @@ public final class BackupCommand implements Callable<Integer> {
       }
       definitions.add(new BackupManifest.Definition(kind, table, object.get(2)));
       if (row.hasRows()) {
-        for (String condition : new TableSplitter(client, partRowCount).splitTable(table)) {
+        for (String condition : splitTable(client, table, snapshotId != 0)) {
           parts.add(
               new BackupManifest.Part(
                   table, condition, BackupManifest.getPartFileName(parts.size()), 0, ""));
@@ -233,6 +230,31 @@ public final class BackupCommand implements Callable<Integer> {
       definitions.addAll(ViewOwners.listOwnerDefinitions(client, definitions));
     }
     return storePlan(new BackupManifest(snapshotId, version, definitions, parts));
+  }
+
+  /**
+   * A retained snapshot may have the tables of an ordinary role's unfinished restore. They must not
+   * fail the backup, since any owner can mark a table as such.
+   */
+  private List<String> splitTable(Client client, String table, boolean isRetained)
+      throws SQLException {
+    TableSplitter splitter = new TableSplitter(client, partRowCount);
+    try {
+      return splitter.splitTable(table);
+    } catch (SQLException failure) {
+      if (!isRetained
+          || !SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.getCode().equals(failure.getSQLState())
+          || client.tryExecute("SET convoy.restore_mode = on").isPresent()) {
+        throw failure;
+      }
+      List<String> conditions = splitter.splitTable(table);
+      client.execute("SET convoy.restore_mode = off");
+      System.out.println(
+          "warning: table "
+              + table
+              + " is not completely restored; the backup has only the rows that are loaded so far");
+      return conditions;
+    }
   }
 
   private BackupManifest storePlan(BackupManifest plan) throws IOException {
@@ -276,6 +298,8 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     try (Client client = Client.connectWithFixedSettings(connection, partIndex)) {
+      // See splitTable. A node of release 0.3.0 lacks the setting.
+      var _ = client.tryExecute("SET convoy.restore_mode = on");
       // The call fails if the snapshot has expired, and otherwise extends its life.
       client.execute(
           "SET convoy.snapshot_id = %1$d; SELECT pg_catalog.convoy_retain_snapshot(%1$d)"

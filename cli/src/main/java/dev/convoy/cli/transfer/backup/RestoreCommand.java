@@ -96,7 +96,7 @@ public final class RestoreCommand implements Callable<Integer> {
     TableMarker marker;
     List<String> labels;
     try (Client client = openClient(0)) {
-      marker = TableMarker.create(client, this::openClient, connection.getHostCount());
+      marker = TableMarker.create(client);
       definitions =
           new DefinitionRestorer(
               source, tableNames, client.isSuperuser(), marker, CallQualifier.readFrom(client));

@@ -3,6 +3,7 @@ package dev.convoy.cli.transfer.backup;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import dev.convoy.parser.PositionalReads;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.Statement;
@@ -14,20 +15,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Checks the relations of the cluster that a materialized view of {@code restore --table} reads.
  */
 record SourceColumnChecker(List<Definition> definitions) {
-  /** The forms whose meaning depends on the order or the number of a relation's columns. */
-  private static final Pattern POSITIONAL_READ =
-      Pattern.compile(
-          "(?i)(?:\\bSELECT|\\bDISTINCT|\\bALL|[,.)])\\s*+\\*(?!\\s*+[\\d(])|\\bTABLE\\b|\\bNATURAL\\b");
-
   /** Raises 42P16 if {@code view} would select other columns than in the backed-up cluster. */
   void requireSameColumns(Client client, Definition view) throws SQLException {
-    if (!POSITIONAL_READ.matcher(view.sql()).find()) {
+    if (!PositionalReads.hasPositionalRead(view.sql())) {
       return;
     }
     Set<String> readLabels = new HashSet<>();

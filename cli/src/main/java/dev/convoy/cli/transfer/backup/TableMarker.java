@@ -1,7 +1,6 @@
 package dev.convoy.cli.transfer.backup;
 
 import dev.convoy.cli.transfer.client.Client;
-import dev.convoy.cli.transfer.client.ParallelLoader;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.types.io.ClusterVersion;
 import java.io.IOException;
@@ -12,29 +11,11 @@ import java.util.Collection;
  * Makes the tables of a restore refuse the statements of other sessions until they are complete.
  * Call its methods in a transaction.
  *
- * @param isSupported whether no host is a node of release 0.3.0, which cannot load a marked table
+ * @param isSupported whether the upgrade is finalized: release 0.3.0 cannot load a marked table
  */
 record TableMarker(boolean isSupported) {
-  static TableMarker create(Client client, ParallelLoader.Connector connector, int hostCount)
-      throws SQLException {
-    if (!client.hasClusterVersion(ClusterVersion.V5)) {
-      for (int hostIndex = 0; hostIndex < hostCount; hostIndex++) {
-        try (Client other = connector.openClient(hostIndex)) {
-          if (!isInRestoreMode(other)) {
-            return new TableMarker(false);
-          }
-        }
-      }
-    }
-    return new TableMarker(true);
-  }
-
-  static boolean isInRestoreMode(Client client) throws SQLException {
-    return client
-        .queryRows("SELECT pg_catalog.current_setting('convoy.restore_mode', true)")
-        .getFirst()
-        .getFirst()
-        .equals("on");
+  static TableMarker create(Client client) throws SQLException {
+    return new TableMarker(client.hasClusterVersion(ClusterVersion.V5));
   }
 
   void markTables(Client client, Collection<String> labels) throws SQLException, IOException {
@@ -43,9 +24,8 @@ record TableMarker(boolean isSupported) {
     }
   }
 
-  /** An earlier run with other hosts may have marked the tables. */
   void unmarkTables(Client client, Collection<String> labels) throws SQLException, IOException {
-    if (isInRestoreMode(client)) {
+    if (isSupported) {
       copyNoRows(client, labels, "unmark");
     }
   }

@@ -18,6 +18,7 @@ final class HeaderEvidence {
               + "|from|message|origin|phone|price|quantity|region|sku|street|title|type|url|uuid|value|zip");
 
   private static final Pattern MISSING_VALUE = Pattern.compile("n_?a|nan|nil|none|null|unknown");
+  private static final Pattern NAME_START = Pattern.compile("_*+\\p{L}");
   private static final Pattern LOWER_CASE_NAME = Pattern.compile("\\p{Ll}[\\p{Ll}\\d_ ]*");
   private static final Pattern DIGIT_OR_AT_SIGN = Pattern.compile("[\\d@]");
   private static final Pattern UPPER_CASE_CODE = Pattern.compile("\\p{Lu}{2,3}");
@@ -30,7 +31,7 @@ final class HeaderEvidence {
   /** A field of the first row, and the sampled values below it that are not empty. */
   private record Column(String name, List<String> values) {
     boolean showsHeader() {
-      if (!Character.isLetter(name.codePointAt(0))
+      if (!NAME_START.matcher(name).lookingAt()
           || TypeInference.isTyped(name)
           || MISSING_VALUE.matcher(TableColumn.normalizeName(name)).matches()) {
         return false;
@@ -39,6 +40,12 @@ final class HeaderEvidence {
           || (isUsualName(name) && values.stream().noneMatch(HeaderEvidence::isUsualName))
           || isOnlyNameWithout(DIGIT_OR_AT_SIGN.asPredicate())
           || (name.length() > 3 && isOnlyNameWithout(UPPER_CASE_CODE.asMatchPredicate()));
+    }
+
+    boolean hasOnlyBooleans() {
+      return TypeInference.isBoolean(name)
+          && !values.isEmpty()
+          && values.stream().allMatch(TypeInference::isBoolean);
     }
 
     boolean isOnlyNameWithout(Predicate<String> property) {
@@ -54,14 +61,25 @@ final class HeaderEvidence {
         IntStream.range(0, names.size())
             .mapToObj(index -> new Column(names.get(index), header.listSampledValues(index)))
             .toList();
-    if (columns.stream().noneMatch(Column::showsHeader)
-        && !columns.stream()
-            .allMatch(
-                column -> column.isOnlyNameWithout(LOWER_CASE_NAME.asMatchPredicate().negate()))) {
+    if (hasBooleanData(columns)
+        || (columns.stream().noneMatch(Column::showsHeader)
+            && !columns.stream()
+                .allMatch(
+                    column ->
+                        column.isOnlyNameWithout(LOWER_CASE_NAME.asMatchPredicate().negate())))) {
       throw new IllegalArgumentException(
           "line %d could be the header or a row of data: %s; use --header or --no-header"
               .formatted(header.row().line(), names));
     }
+  }
+
+  /** Only a column of typed values outweighs a boolean above booleans. */
+  private static boolean hasBooleanData(List<Column> columns) {
+    return columns.stream().anyMatch(Column::hasOnlyBooleans)
+        && columns.stream()
+            .filter(column -> !column.hasOnlyBooleans())
+            .flatMap(column -> column.values().stream())
+            .noneMatch(HeaderEvidence::isNoText);
   }
 
   private static boolean isUsualName(String text) {

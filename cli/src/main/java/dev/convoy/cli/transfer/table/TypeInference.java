@@ -97,6 +97,10 @@ public final class TypeInference {
   private boolean hasExponent;
   private boolean exceedsDoublePrecision;
 
+  public static boolean isBoolean(String value) {
+    return Candidate.BOOLEAN.acceptsValue(value);
+  }
+
   /** Returns whether {@code value} is a boolean, a number, a date or a timestamp. */
   public static boolean isTyped(String value) {
     return Stream.of(Candidate.values()).anyMatch(type -> type.acceptsValue(value));

@@ -25,6 +25,10 @@ class HeaderEvidenceTest {
         "x,true\ny,false\n",
         "x;FALSE\ny;\n\nz;TRUE\n",
         "true\nfalse\n",
+        "email,true\nsms,false\npush,true\n",
+        "Private Label,true\nOrganic,false\nFrozen,true\n",
+        "Tesco,true\nIBM,false\nSAP,true\n",
+        "Broadway,true\n5 Main St,false\n7 Oak Ave,true\n",
         "x,true,false\ny,true,false\n",
         "Hamburg,DE\nLyon,FR\n",
         "Hamburg,DE\n",
@@ -60,6 +64,7 @@ class HeaderEvidenceTest {
         "stadt,land\nHamburg,DE\nLyon,FR\nRom,IT\n",
         "ort,plz\nDresden,01067\n",
         "q1,q2\n5,6\n",
+        "_id,_v\n5,6\n",
         "kunde,adresse\nann,ann@example.com\nbob,bob@example.com\n",
         "stadt,land\nhamburg,DE\nlyon,FR\n"
       })
