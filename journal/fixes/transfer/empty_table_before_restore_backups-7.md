@@ -17,7 +17,7 @@ Found by independent test, backups-7.
 Its tables had some of their rows until it ended, also after an interruption, and a backup copied them so (independent test, runbook-9). They now get the same mark, with an id of their own, which a session with `convoy.restore_mode` passes.
 The last transaction removes it. Each earlier transaction of a large catalog marks its tables too, in both kinds of restore, which ends the limit above.
 
-The mark of an ordinary role stops neither backups nor, from cluster version 5 on, a resharding, since any owner can set it. If a host is a node of 0.3.0, which could not load the table, nothing is marked.
+The mark of an ordinary role stops neither backups nor, from cluster version 5 on, a resharding, since any owner can set it. Below cluster version 5 nothing is marked, since a node of 0.3.0 could not load the table.
 
 **Rejected.** Loading under other names, which views and functions would have to follow. One transaction, which cannot be resumed.
 

@@ -8,8 +8,8 @@ Found by independent test, manifest-4.
 
 **Fix.** It skips them only if the role owns the domain and all domains on which it is based (see [archive-5](unvalidated_domain_check_archive-5.md)). The original case now stores no row, and its backup restores.
 
-**Open.** By reading, a role that owns all those domains can still store NULL in one that is NOT NULL, with the same effect on backups.
+For a role that is no superuser, none of them may be NOT NULL either, since its own domain would have the same effect on backups.
 
 **Test.** `SessionPrivilegeTest`.
 
-**Cost.** Not measured.
+**Cost.** Such a role's `restore --table` fails if a row violates a NOT VALID check of a shared NOT NULL domain.

@@ -6,9 +6,7 @@ Found by independent test, runbook-8.
 
 **Cause.** Positions are read from the latest state, as if they only advanced.
 
-**Fix.** If a sequence was set since the snapshot, the backup takes a new one, and after 12 attempts fails with 40001.
-Keeping the furthest position in each counter would avoid that failure. It needs a new format, and was not tried.
+**Open.** Taking a new snapshot after any `setval` let any role fail every backup ([manifest-2](setval_fails_backups_manifest-2.md)), and was reverted.
+Keeping the furthest position in each counter would fix it. It needs a new format, and was not tried.
 
-**Test.** `RestorableBackupTest.listsNoPositionThatSetvalHasLoweredAfterTheSnapshot`.
-
-**Cost.** One more snapshot. Calls of `setval` that are more frequent than the listing of all definitions takes can fail every backup.
+**Test.** `RestorableBackupTest.listsNoPositionThatSetvalHasLoweredAfterTheSnapshot`, which is expected to fail.

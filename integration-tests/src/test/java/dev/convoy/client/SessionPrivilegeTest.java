@@ -103,6 +103,19 @@ final class SessionPrivilegeTest {
   }
 
   @Test
+  void restoresNoNullInItsOwnNotNullDomain() throws Exception {
+    clerk.execute(
+        """
+        CREATE DOMAIN draught AS integer NOT NULL; ALTER DOMAIN draught ADD CHECK (true) NOT VALID;
+        CREATE TABLE tugs (draught draught); SET convoy.restore_mode = mark""");
+    CopyManager copier = clerk.connection().unwrap(PGConnection.class).getCopyAPI();
+    copier.copyIn("COPY tugs FROM STDIN", new StringReader(""));
+    assertThatThrownBy(() -> copier.copyIn("COPY tugs FROM STDIN", new StringReader("\\N\n")))
+        .hasMessageContaining("does not allow null values");
+    clerk.execute("DROP TABLE tugs");
+  }
+
+  @Test
   void refusesToActWithTheKeyOfAnotherSession() throws SQLException {
     String key = administrator.queryValue("SELECT convoy_session_key()");
     clerk.assertFails(DENIED, "SELECT convoy_call('%s', 'retain_snapshot', 5)".formatted(key));

@@ -30,6 +30,11 @@ record RestoredDomains(StatementContext context, TableDescriptor table) {
         || !domains.stream().map(Securable::of).allMatch(context.authorizer()::isOwner)) {
       return true;
     }
+    // No logical backup with NULL in a NOT NULL domain could be restored.
+    if (!context.authorizer().isSuperuser()
+        && !domains.stream().allMatch(domain -> domain.value().isNullable())) {
+      return true;
+    }
     context.authorizer().checkOwner(Securable.of(table));
     return false;
   }

@@ -64,13 +64,17 @@ class HeaderEvidenceTest {
         "stadt,land\nHamburg,DE\nLyon,FR\nRom,IT\n",
         "ort,plz\nDresden,01067\n",
         "q1,q2\n5,6\n",
-        "_id,_v\n5,6\n",
         "kunde,adresse\nann,ann@example.com\nbob,bob@example.com\n",
         "stadt,land\nhamburg,DE\nlyon,FR\n"
       })
   void acceptsAHeader(String content) throws Exception {
     assertThat(readColumnNames(content))
         .containsExactly(content.lines().findFirst().orElseThrow().split(",", -1));
+  }
+
+  @Test
+  void acceptsNamesWithLeadingUnderscores() throws Exception {
+    assertThat(readColumnNames("_id,_v\n5,6\n")).containsExactly("id", "v");
   }
 
   @Test
