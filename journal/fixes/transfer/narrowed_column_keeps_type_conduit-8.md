@@ -10,4 +10,4 @@ Found by independent test, conduit-8.
 
 **Test.** `SourceChangeTest.followsEnumToEarlierName`, `keepsWiderLocalType` and a case of `followsChange`.
 
-**Cost.** A view on the column now prevents a narrowing too.
+**Cost.** A view on the column now prevents a narrowing too, except [between string types](view_prevents_narrower_string_decoder-3.md).

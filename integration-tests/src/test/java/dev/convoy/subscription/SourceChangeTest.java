@@ -419,6 +419,19 @@ class SourceChangeTest {
   }
 
   @Test
+  void keepsWiderStringTypeOfViewColumn() throws SQLException {
+    changeSource("CREATE TABLE t AS SELECT 'a'::text AS v, 'b'::varchar(9) AS w");
+    createSubscription("");
+    convoy.execute("CREATE VIEW report AS TABLE t");
+    for (String change :
+        List.of("v TYPE varchar", "v TYPE varchar(50)", "v TYPE text", "w TYPE varchar(5)")) {
+      changeSource("ALTER TABLE t ALTER " + change + "; INSERT INTO t VALUES ('c', 'd')");
+      assertSameRows("TABLE t");
+    }
+    assertThat(convoy.queryRows("TABLE report")).hasSize(5);
+  }
+
+  @Test
   void renamesLabelBesideTemporaryCopy() throws SQLException {
     changeSource(ENUM_TABLE);
     createSubscription("");

@@ -1,8 +1,10 @@
 package dev.convoy.server.subscription;
 
 import com.google.common.base.Stopwatch;
+import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.cluster.schema.SubscriptionPosition;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -28,6 +30,11 @@ final class ChangeStream implements AutoCloseable {
   private static final int MAX_QUEUED_BYTES = 4 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
+
+  /**
+   * PostgreSQL raises this untranslated internal error each time that it decodes the same commit.
+   */
+  private static final String DUPLICATE_RELATION_MESSAGE = "unexpected duplicate for tablespace";
 
   private final SourceConnection connection;
   private final PGReplicationStream stream;
@@ -139,8 +146,21 @@ final class ChangeStream implements AutoCloseable {
     try (connection) {
       readMessages(startLsn);
     } catch (SQLException | InterruptedException | RuntimeException | VirtualMachineError cause) {
-      failure = SourceConnection.convertFailure(cause);
+      failure = convertReadFailure(cause);
     }
+  }
+
+  /** Returns a permanent failure if the source cannot decode its own log. */
+  static SqlException convertReadFailure(Throwable cause) {
+    SqlException converted = SourceConnection.convertFailure(cause);
+    return cause instanceof SQLException sourceFailure
+            && SqlState.INTERNAL_ERROR.getCode().equals(sourceFailure.getSQLState())
+            && converted.getMessage().contains(DUPLICATE_RELATION_MESSAGE)
+        ? new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            Subscription.describeGap(
+                converted.getMessage() + "; the source cannot decode one of its transactions"))
+        : converted;
   }
 
   private void readMessages(long startLsn) throws SQLException, InterruptedException {

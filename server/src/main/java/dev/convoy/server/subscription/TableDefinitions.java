@@ -15,6 +15,7 @@ import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -369,10 +370,13 @@ record TableDefinitions(
       } else if (hasNewType(relationId, old, attribute)) {
         String typeName = chooseType(current, attribute);
         SqlType type = findType(getTable(relationId), attribute).orElseThrow();
+        boolean hasNewCollation = !Objects.equals(old.collation(), attribute.collation());
+        // A wider string type gives the same results, and a view would prevent its change.
+        boolean mayStayWider =
+            !hasNewCollation && (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR);
         if (!isAtLeast(type, typeName)
-            || (isChosenType(type, previous, old) && !isType(type, typeName))
-            || (!Objects.equals(old.collation(), attribute.collation())
-                && !hasCollation(type, attribute))) {
+            || (!mayStayWider && isChosenType(type, previous, old) && !isType(type, typeName))
+            || (hasNewCollation && !hasCollation(type, attribute))) {
           alter.accept(
               "%s TYPE %s USING %s::text::%2$s"
                   .formatted(alterColumn, typeName, SourceConnection.quoteName(attribute.name())));
