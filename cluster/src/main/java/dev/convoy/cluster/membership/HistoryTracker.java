@@ -10,9 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongFunction;
 
 /** What one node knows about the history of the metadata group. Thread-safe. */
 public final class HistoryTracker {
@@ -23,36 +21,12 @@ public final class HistoryTracker {
   private volatile boolean isMarkVerified;
   private volatile boolean isFirstProcess;
   private volatile ClusterVersion clusterVersion = ClusterVersion.MIN_SUPPORTED;
-  private LongFunction<Optional<Evidence>> copyReader = _ -> Optional.empty();
 
   public HistoryTracker(Evidence saved, TopologyHolder topology) {
     this.topology = topology;
     knowledge = saved.knowledge();
     mark = saved.mark();
     storedPositions = new HashMap<>(Objects.requireNonNullElse(saved.storedPositions(), Map.of()));
-  }
-
-  /**
-   * Merges the evidence that has outlasted this node's disk, as soon as the cluster id is known and
-   * so before any peer is answered. Call at the start. The sync record judges an existing metadata
-   * replica instead, so that {@code confirm-disks --force} can start it.
-   *
-   * @param reader returns that evidence for a cluster id
-   */
-  public synchronized void recoverEvidence(
-      LongFunction<Optional<Evidence>> reader, boolean hasMetadataReplica) {
-    if (knowledge.clusterId() == 0) {
-      copyReader = reader;
-    } else if (!hasMetadataReplica) {
-      reader.apply(knowledge.clusterId()).ifPresent(this::mergeEvidence);
-    }
-  }
-
-  private void mergeEvidence(Evidence copy) {
-    knowledge = knowledge.merge(copy.knowledge());
-    if (mark.position().isBefore(copy.mark().position())) {
-      mark = copy.mark();
-    }
   }
 
   public Topology getTopology() {
@@ -173,9 +147,6 @@ public final class HistoryTracker {
   }
 
   synchronized void mergeKnowledge(ClusterKnowledge other) {
-    if (knowledge.clusterId() == 0 && other.clusterId() != 0) {
-      copyReader.apply(other.clusterId()).ifPresent(this::mergeEvidence);
-    }
     knowledge = knowledge.merge(other);
   }
 }

@@ -13,6 +13,8 @@ import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.cluster.shard.AcceptedLosses;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
@@ -164,19 +166,28 @@ public final class MetadataClient {
   }
 
   /**
-   * No entry of the first era is lost. A leader of release 0.3.0 lacks the request, which then
-   * fails, so it is asked only if this node knows of an accepted loss.
+   * No entry of the first era is lost. A leader of release 0.3.0 lacks the request, so the result
+   * fails with 55000 under such a leader if this node knows of an accepted loss.
    */
   private CompletableFuture<Boolean> needsPositionRead() {
-    if (getEra() == 0
-        || clusterVersion.isAtLeast(ClusterVersion.V5)
-        || acceptedLosses.getMetadataEra() > 0) {
+    if (getEra() == 0 || clusterVersion.isAtLeast(ClusterVersion.V5)) {
       return CompletableFuture.completedFuture(getEra() > 0);
     }
     return getStatus()
         .thenApply(
-            status ->
-                !status.listNodeIdsBelow(ClusterVersion.V5).contains(status.metadataLeaderId()));
+            status -> {
+              boolean isLeaderUpgraded =
+                  !status.listNodeIdsBelow(ClusterVersion.V5).contains(status.metadataLeaderId());
+              if (!isLeaderUpgraded && acceptedLosses.getMetadataEra() > 0) {
+                throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot verify the position of a sequence after an accepted loss of metadata:"
+                        + " the metadata leader, node "
+                        + status.metadataLeaderId()
+                        + ", runs an older release; upgrade the metadata members first");
+              }
+              return isLeaderUpgraded;
+            });
   }
 
   /**

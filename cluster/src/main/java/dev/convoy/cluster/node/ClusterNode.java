@@ -94,7 +94,6 @@ public final class ClusterNode implements Cluster {
   private final PeerDirectory peers;
   private final PeerStateExchange exchange;
   private final HistoryTracker history;
-  private final EvidenceCopy evidenceCopy;
   private final RecoveryCommands commands;
   private final HeartbeatSender heartbeats;
   private final GroupReconciler groups;
@@ -151,8 +150,6 @@ public final class ClusterNode implements Cluster {
             syncRecordFile,
             config.electionTimeout(),
             raftExecutor);
-    evidenceCopy = new EvidenceCopy(syncRecordFile);
-    history.recoverEvidence(evidenceCopy::readEvidence, host.hasFiles(Topology.METADATA_GROUP_ID));
     metadataService =
         new MetadataService(
             transport,
@@ -287,7 +284,7 @@ public final class ClusterNode implements Cluster {
     threads.repeat(
         "evidence",
         TICK,
-        new EvidenceRecorder(exchange, directory, evidenceCopy, peers, replicas)::recordEvidence);
+        new EvidenceRecorder(exchange, directory, peers, replicas)::recordEvidence);
     threads.repeat(
         "heartbeat",
         TICK,
@@ -585,7 +582,6 @@ public final class ClusterNode implements Cluster {
     threads.close();
     syncRecordFile.close();
     shardService.releaseMemory();
-    evidenceCopy.saveEvidence(exchange.captureEvidence());
     try (directory) {
       directory.saveEvidence(exchange);
     } catch (IOException e) {

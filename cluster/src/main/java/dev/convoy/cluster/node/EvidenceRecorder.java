@@ -14,7 +14,6 @@ final class EvidenceRecorder {
   private final PeerStateExchange exchange;
   private final HistoryTracker history;
   private final NodeDirectory directory;
-  private final EvidenceCopy copy;
   private final PeerDirectory peers;
   private final LocalReplicas replicas;
   private final RateLimiter announcements = RateLimiter.create(1);
@@ -24,20 +23,17 @@ final class EvidenceRecorder {
   EvidenceRecorder(
       PeerStateExchange exchange,
       NodeDirectory directory,
-      EvidenceCopy copy,
       PeerDirectory peers,
       LocalReplicas replicas) {
     this.exchange = exchange;
     history = exchange.getHistory();
     this.directory = directory;
-    this.copy = copy;
     this.peers = peers;
     this.replicas = replicas;
   }
 
   /** Call from one thread, several times a second. Blocks. */
   void recordEvidence() {
-    copy.saveEvidence(exchange.captureEvidence());
     LogPosition position = replicas.findStoredMetadataPosition().orElse(LogPosition.START);
     if (announcedPosition.isBefore(position) && announcements.tryAcquire()) {
       announcedPosition = position;

@@ -2,7 +2,6 @@ package dev.convoy.cluster.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import dev.convoy.cluster.SyncRecordLocation;
@@ -80,28 +79,18 @@ public final class SyncRecordFile implements AutoCloseable {
     }
     close();
     try {
-      Path path = findPath(clusterId).orElseThrow();
+      int nameChecksum = computeChecksum(location.clusterName().getBytes(UTF_8));
+      Path directory = createPrivateDirectory(location.sharedMemoryDirectory());
+      Path path = directory.resolve("%016x-node%d-%08x".formatted(clusterId, nodeId, nameChecksum));
       if (syncRecord != null || Files.exists(path)) {
         openFile(path);
-        DurableFiles.listDirectory(requireNonNull(path.getParent()))
-            .forEach(this::deleteIfOrphaned);
+        DurableFiles.listDirectory(directory).forEach(this::deleteIfOrphaned);
       } else {
         isKnownAbsent = true;
       }
     } catch (IOException e) {
       logFailure(e);
     }
-  }
-
-  /** Returns the path of the file, and creates its directory. Needs a location and a cluster id. */
-  public Optional<Path> findPath(long clusterId) throws IOException {
-    if (location == null || clusterId == 0) {
-      return Optional.empty();
-    }
-    int nameChecksum = computeChecksum(location.clusterName().getBytes(UTF_8));
-    return Optional.of(
-        createPrivateDirectory(location.sharedMemoryDirectory())
-            .resolve("%016x-node%d-%08x".formatted(clusterId, nodeId, nameChecksum)));
   }
 
   private void openFile(Path path) throws IOException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,47 +43,40 @@ final class RestoredClusterTest {
     }
   }
 
-  /** The data node has not rebooted, so its shared memory names the later entries. */
   @Test
-  void reportsTheLossAfterRebootOfOnlyTheMetadataNode(@TempDir Path directory) throws IOException {
-    try (TestCluster cluster = startSeparateNodes(directory)) {
-      var _ = rollBackNodes(cluster, 1, 2);
-      cluster.clearSharedMemory(1);
-      cluster.start(1, 2);
+  void servesTheRowsOfANodeThatWasRemovedAfterTheBackup(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, 3, 2, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, ROW_COUNT);
+      backUpNodes(cluster, 1, 2, 3);
+      cluster.getNode(1).removeNode(3);
+      TestCluster.waitUntil(
+          "node 3 has left", () -> !cluster.getNode(1).getStatus().listNodeIds().contains(3));
+      restoreNodes(cluster, 1, 2, 3);
+      cluster.start(1, 2, 3);
+      TestCluster.waitUntil("node 1 has found the loss", () -> cluster.countLostReplicas(1) > 0);
+      cluster.acceptDataLoss(1);
 
-      waitUntilLossIsReported(cluster);
+      assertThat(LossResult.awaitRecovery(cluster).damagedNames()).isEmpty();
+      assertThat(accounts.read(1)).hasSize(ROW_COUNT);
+      cluster.waitUntilUp();
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void reportsTheLossOnlyIfTheRebootedDiskBesideAnErasedOneIsOld(
-      boolean isOld, @TempDir Path directory) throws IOException {
+  @Test
+  void recoversFromAnIntactRebootedDiskBesideAnErasedOne(@TempDir Path directory)
+      throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       Accounts accounts = commitWithoutThirdNode(cluster);
-      if (isOld) {
-        cluster.restoreDisk(2);
-      }
       cluster.clearSharedMemory(2);
       cluster.eraseDisk(1);
       cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
 
-      if (isOld) {
-        waitUntilLossIsReported(cluster);
-      } else {
-        cluster.waitUntilUp();
-        assertThat(accounts.read(1)).hasSize(ROW_COUNT);
-      }
+      assertThat(accounts.read(1)).hasSize(ROW_COUNT);
     }
-  }
-
-  private static void waitUntilLossIsReported(TestCluster cluster) {
-    TestCluster.waitUntil(
-        "a read fails with XX001",
-        () ->
-            catchThrowable(() -> cluster.getNode(1).acquireSnapshot().close())
-                    instanceof SqlException failure
-                && failure.getState() == SqlState.DATA_CORRUPTED);
   }
 
   /** Leaves all nodes stopped. Node 3 and the backup of node 2 lack the acknowledged rows. */
@@ -110,17 +102,25 @@ final class RestoredClusterTest {
     Accounts accounts = Accounts.create(cluster, "accounts");
     var _ = IndexBuildTest.createIndex(accounts, ROW_COUNT, null);
     IndexBuildTest.waitUntilReady(cluster);
+    backUpNodes(cluster, nodeIds);
+    accounts.commitInsert(1, ROW_COUNT, 2 * ROW_COUNT);
+    restoreNodes(cluster, nodeIds);
+    return accounts;
+  }
+
+  private static void backUpNodes(TestCluster cluster, int... nodeIds) throws IOException {
     cluster.stop(nodeIds);
     for (int nodeId : nodeIds) {
       cluster.backUpDisk(nodeId);
     }
     cluster.start(nodeIds);
     cluster.waitUntilUp();
-    accounts.commitInsert(1, ROW_COUNT, 2 * ROW_COUNT);
+  }
+
+  private static void restoreNodes(TestCluster cluster, int... nodeIds) throws IOException {
     cluster.stop(nodeIds);
     for (int nodeId : nodeIds) {
       cluster.restoreDisk(nodeId);
     }
-    return accounts;
   }
 }

@@ -47,10 +47,6 @@ final class NodeProcess implements TopologyHolder {
     membership = new ModelMembership(this, exchange);
     memory = world.memories.computeIfAbsent(nodeId, _ -> new SharedMemory());
     memory.processes = memory.processes.withWaitingProcess(membership.getIncarnation());
-    history.recoverEvidence(
-        clusterId ->
-            Optional.of(memory.evidence).filter(copy -> copy.knowledge().clusterId() == clusterId),
-        disk.logs.containsKey(Topology.METADATA_GROUP_ID));
   }
 
   @Override
@@ -130,9 +126,6 @@ final class NodeProcess implements TopologyHolder {
   void saveEvidence() {
     disk.topology = topology;
     disk.evidence = world.isReleasedProtocol ? disk.evidence : exchange.captureEvidence();
-    if (disk.evidence.knowledge().clusterId() != 0) {
-      memory.evidence = disk.evidence;
-    }
   }
 
   void shutDownCleanly() {

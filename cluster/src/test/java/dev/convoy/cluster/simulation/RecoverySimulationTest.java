@@ -93,9 +93,11 @@ class RecoverySimulationTest {
    * it tells a peer. See journal/fixes/recovery/erased_abandonment_N5.md.
    */
   @Test
-  void recoversAnAbandonmentFromSharedMemory() {
+  void losesWriteAfterOnlyRecordOfAbandonmentIsErased() throws Exception {
     Schedule schedule = new Schedule(Layout.THREE_NODES, 5_096_708, false).keepSyncRecords();
-    assertThat(runSchedule("N5", schedule, Schedule::runRandomEvents)).isEmpty();
+    Optional<Finding> finding = runSchedule("N5", schedule, Schedule::runRandomEvents);
+    KnownIssues.expectFailure(
+        "N5", () -> assertThat(finding.filter(Finding::isSilentLoss)).isEmpty());
   }
 
   /** See journal/fixes/recovery/erased_voter_of_cancelled_move_simulation-3.md. */

@@ -1,15 +1,13 @@
 package dev.convoy.cluster.simulation;
 
-import dev.convoy.cluster.membership.Evidence;
 import dev.convoy.cluster.raft.DiskState;
 import dev.convoy.cluster.raft.RecordedProcesses;
 import dev.convoy.cluster.raft.SyncRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The sync record and the copy of the evidence on one machine. */
+/** The sync record on one machine. */
 final class SharedMemory {
   RecordedProcesses processes = RecordedProcesses.NONE;
-  Evidence evidence = Evidence.NONE;
   private @Nullable SyncRecord syncRecord;
 
   /** The log whose writes update the record, if a process on this machine runs it. */
