@@ -10,4 +10,4 @@ Found by independent test, operator-8.
 
 **Test.** `RolledBackMetadataTest.copiesNoUncertainPositionOfSequence`, and `AcceptedMetadataLossTest.readsNoUncertainPositionOfSequenceBeforeFinalization`.
 
-**Cost.** No backup succeeds until each such sequence has had a `setval` or `RESTART`. A leader of release 0.3.0 lacks the read: a node that knows of an accepted loss of metadata then fails the backup with 57P03, and any other node takes the logged position.
+**Cost.** No backup succeeds until each such sequence has had a `setval` or `RESTART`. A leader of release 0.3.0 lacks the read: a node that knows of an accepted loss of metadata then fails the backup with 55000 (erasure-4), and any other node takes the logged position.

@@ -9,7 +9,7 @@ Found by independent test, runbook-11.
 **Fix.** Each node keeps the highest version that it has seen in a reply, in its `identity` file or in a peer's state, and passes it on with that state. Each term of the metadata group begins with at least that version.
 A peer's state has the version only from 5 on, so release 0.3.0 can read it until the finalization. A finalization that no surviving node has heard of is lost like any other entry.
 
-The evidence files keep their format: their copy in shared memory would carry the version into a deliberate return to a backup from before the upgrade.
+The evidence files keep their format.
 
 **Test.** `AcceptedMetadataLossTest.keepsTheClusterVersionAfterLossOfTheWholeLog` and `keepsTheClusterVersionAfterLossOfTheFinalization`.
 The tests' `resetToClusterVersion4` relied on the bug; it now also lowers the `identity` files.
