@@ -52,8 +52,7 @@ final class RestoredClusterTest {
       accounts.commitInsert(1, 0, ROW_COUNT);
       backUpNodes(cluster, 1, 2, 3);
       cluster.getNode(1).removeNode(3);
-      TestCluster.waitUntil(
-          "node 3 has left", () -> !cluster.getNode(1).getStatus().listNodeIds().contains(3));
+      TestCluster.waitUntil("node 3 knows of its removal", () -> cluster.getNode(3).isRetired(3));
       restoreNodes(cluster, 1, 2, 3);
       cluster.start(1, 2, 3);
       TestCluster.waitUntil("node 1 has found the loss", () -> cluster.countLostReplicas(1) > 0);
