@@ -164,6 +164,68 @@ final class StoredTextTest {
   }
 
   @Test
+  void keepsTheColumnsThatAViewReadsFromAFunctionAcrossRenames() throws SQLException {
+    String create =
+        "CREATE OR REPLACE FUNCTION list_lanes() RETURNS SETOF lanes STABLE LANGUAGE sql AS 'SELECT * FROM lanes WHERE id = 1'";
+    client.execute(create);
+    client.execute(
+        """
+        CREATE VIEW costs AS SELECT cost FROM list_lanes();
+        CREATE FUNCTION get_cost() RETURNS integer RETURN (SELECT cost FROM list_lanes());
+        ALTER TABLE lanes RENAME cost TO rate""");
+    assertThat(client.queryValue("SELECT cost, get_cost(), rate FROM costs, list_lanes()"))
+        .isEqualTo("10|10|10");
+    client.assertFails("42P13", create);
+    client.execute("ALTER TABLE lanes RENAME rate TO cost; ALTER TABLE lanes ADD miles integer");
+    assertThat(client.queryValue("TABLE costs")).isEqualTo("10");
+  }
+
+  @Test
+  void keepsTheColumnsOfAFunctionWhoseBodyDoesNotReadItsResultTable() throws SQLException {
+    client.execute(
+        """
+        CREATE FUNCTION list_samples() RETURNS SETOF lanes LANGUAGE sql AS 'SELECT 1, 10';
+        ALTER TABLE lanes RENAME TO old_lanes; CREATE TABLE lanes (cost integer, id integer)""");
+    assertThat(client.queryValue("SELECT cost FROM list_samples()")).isEqualTo("10");
+  }
+
+  @Test
+  void resolvesTheCallsOfACheckForAWiderColumn() throws SQLException {
+    client.execute(
+        """
+        CREATE FUNCTION is_valid(integer) RETURNS boolean RETURN $1 > 0;
+        CREATE FUNCTION is_valid(bigint) RETURNS boolean RETURN $1 > 0;
+        CREATE FUNCTION is_named(text) RETURNS boolean RETURN $1 <> '';
+        CREATE TABLE loads (weight integer CHECK (is_valid(weight)), name varchar(1) CHECK (is_named(name) AND name <> 'x'));
+        ALTER TABLE loads ALTER weight TYPE bigint; ALTER TABLE loads ALTER name TYPE varchar(5);
+        INSERT INTO loads VALUES (5000000000, 'abc')""");
+    client.assertFails("23514", "INSERT INTO loads VALUES (0, 'a')");
+    client.assertFails("23514", "INSERT INTO loads VALUES (1, '')");
+  }
+
+  @Test
+  void keepsTheOverloadForALimitedStringAcrossAChangeOfType() throws SQLException {
+    client.execute(
+        """
+        CREATE DOMAIN code AS varchar(3); CREATE FUNCTION is_open(code) RETURNS boolean RETURN $1 <> 'XXX';
+        CREATE TABLE loads (port text, weight integer, CHECK (is_open(port) AND weight > 0));
+        CREATE FUNCTION is_open(text) RETURNS boolean RETURN true;
+        ALTER TABLE loads ALTER weight TYPE numeric""");
+    client.assertFails("23514", "INSERT INTO loads VALUES ('XXX', 1)");
+  }
+
+  @Test
+  void rejectsAStoredIdInAStatement() throws SQLException {
+    for (String call :
+        List.of("pg_oid_0.regprocedure()", "PG_OID_0 . regnamespace ()", "\"pg_id_1\".cost(1)")) {
+      client.assertFails("3F000", "CREATE VIEW forged AS SELECT " + call);
+    }
+    client.execute("CREATE VIEW commented AS SELECT /* /* */ pg_oid_0.regprocedure() */ 1 AS id");
+    assertThat(client.queryValue("SELECT count(*) FROM pg_views WHERE viewname = 'commented'"))
+        .isEqualTo("1");
+  }
+
+  @Test
   void searchesTheSchemaOfTheCallerForUser() throws SQLException {
     client.execute(
         """

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,26 @@ final class SchemaQualifiers {
   private static final Set<String> CALL_KEYWORDS =
       Set.of("coalesce", "nullif", "greatest", "least", "grouping", "normalize");
 
+  private static final Pattern STORED_ID = Pattern.compile("pg_o?id_\\d+");
+
   private SchemaQualifiers() {}
+
+  /** Only the binder may write a call such as {@code pg_id_7.cost(}. */
+  static void rejectStoredIds(List<CommonToken> tokens) {
+    for (int index = 0; index + 3 < tokens.size(); index++) {
+      int type = tokens.get(index).getType();
+      int lastType = tokens.get(index + 3).getType();
+      if ((type == PostgresParser.IDENTIFIER || type == PostgresParser.QUOTED_IDENTIFIER)
+          && tokens.get(index + 1).getType() == PostgresParser.DOT
+          && (lastType == PostgresParser.OPEN || lastType == PostgresParser.QUERY_OPEN)) {
+        String schema = Lexemes.getTokenName(tokens.get(index));
+        if (STORED_ID.matcher(schema).matches()) {
+          throw new SqlException(
+              SqlState.INVALID_SCHEMA_NAME, "schema \"" + schema + "\" does not exist");
+        }
+      }
+    }
+  }
 
   /** Returns null if the search path applies to {@code name}. */
   static @Nullable String findFunctionSchema(PostgresParser.FunctionNameContext name) {

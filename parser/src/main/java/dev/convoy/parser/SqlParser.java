@@ -42,7 +42,17 @@ public final class SqlParser {
     return parseStatements(sql, true);
   }
 
+  /** As {@link #parseStatements}, but raises 3F000 for a call that is spelled with a stored id. */
+  public static List<ParsedStatement> parseClientStatements(String sql) {
+    return parseStatements(sql, true, SchemaQualifiers::rejectStoredIds);
+  }
+
   private static List<ParsedStatement> parseStatements(String sql, boolean isNewText) {
+    return parseStatements(sql, isNewText, _ -> {});
+  }
+
+  private static List<ParsedStatement> parseStatements(
+      String sql, boolean isNewText, Consumer<List<CommonToken>> tokenCheck) {
     StatementTokenizer tokenizer = new StatementTokenizer(sql);
     List<ParsedStatement> statements = new ArrayList<>();
     for (List<CommonToken> tokens = tokenizer.readStatement();
@@ -50,6 +60,7 @@ public final class SqlParser {
         tokens = tokenizer.readStatement()) {
       PostgresParser.StatementContext context =
           BoundedParser.parse(tokens, PostgresParser::singleStatement).statement();
+      tokenCheck.accept(tokens);
       if (isNewText) {
         NumberSuffixes.rejectSuffixes(tokens);
         UnicodeEscapes.rejectIncompleteEscapes(tokens);
@@ -106,6 +117,16 @@ public final class SqlParser {
               ? prefix
               : '"' + prefix.replace("\"", "\"\"") + '"';
         });
+  }
+
+  /** Returns whether an identifier or key word of {@code sql} is {@code name}. */
+  public static boolean containsName(String sql, String name) {
+    return listTokens(sql).stream()
+        .anyMatch(
+            token ->
+                token.getType() == PostgresParser.QUOTED_IDENTIFIER
+                    ? Lexemes.getTokenName(token).equals(name)
+                    : name.equalsIgnoreCase(token.getText()));
   }
 
   private static List<CommonToken> listTokens(String sql) {

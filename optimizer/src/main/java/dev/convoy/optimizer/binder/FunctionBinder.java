@@ -75,7 +75,9 @@ record FunctionBinder(BindingContext context) {
     if (!create.orReplace()) {
       throw createDuplicateFailure(function);
     }
-    checkReplacement(refreshResults(previous), refreshResults(function));
+    checkReplacement(
+        refreshResults(previous, hasDependents(previous)),
+        refreshResults(function, hasDependents(previous)));
     checkCapturedCalls(previous, function);
     return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
   }
@@ -240,15 +242,32 @@ record FunctionBinder(BindingContext context) {
         .toList();
   }
 
-  /** Returns {@code function} with the current columns of the table whose rows it returns. */
-  FunctionDescriptor refreshResults(FunctionDescriptor function) {
+  /**
+   * Returns {@code function} with the current columns of the table whose rows it returns.
+   *
+   * @param keepsNames whether to ignore a difference in names alone, for a caller whose stored text
+   *     no rename of a column edits
+   */
+  FunctionDescriptor refreshResults(FunctionDescriptor function, boolean keepsNames) {
     return function
         .findResultTable()
         .map(QualifiedName::parse)
+        .filter(
+            name ->
+                StoredViews.tryBinding(
+                        () -> SqlParser.containsName(function.body().querySql(), name.name()))
+                    .orElse(false))
         .flatMap(name -> context.catalog.findTable(name.getSchema(), name.name()))
         .filter(table -> !table.columns().isEmpty())
-        .map(table -> function.withResults(listResults(table)))
+        .map(FunctionBinder::listResults)
+        .filter(results -> !keepsNames || !haveEqualTypes(results, function.results()))
+        .map(function::withResults)
         .orElse(function);
+  }
+
+  private static boolean haveEqualTypes(List<ColumnDescriptor> left, List<ColumnDescriptor> right) {
+    return Lists.transform(left, ColumnDescriptor::type)
+        .equals(Lists.transform(right, ColumnDescriptor::type));
   }
 
   private ColumnDescriptor bindParameter(ColumnDefinition parameter) {

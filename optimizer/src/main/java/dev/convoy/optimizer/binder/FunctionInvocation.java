@@ -35,7 +35,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
   /** Returns a call whose arguments are new columns. */
   static FunctionInvocation createWithColumns(BindingContext context, FunctionDescriptor function) {
     return new FunctionInvocation(
-        new FunctionBinder(context).refreshResults(function),
+        new FunctionBinder(context).refreshResults(function, false),
         function.parameters().stream()
             .<Expression>map(
                 parameter ->
@@ -136,7 +136,9 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     if (index < 0) {
       return null;
     }
-    FunctionDescriptor function = new FunctionBinder(context).refreshResults(candidates.get(index));
+    FunctionDescriptor function =
+        new FunctionBinder(context)
+            .refreshResults(candidates.get(index), context.textNormalizer.isDefinitionText());
     context.textNormalizer.recordCall(call, createTarget(context, function, call, argumentOids));
     context.recordUse(function);
     List<Integer> parameterIndexes = mapArguments(function, call);
@@ -184,8 +186,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     for (int index = 0; index < parameterIndexes.size(); index++) {
       ColumnDescriptor parameter = function.parameters().get(parameterIndexes.get(index));
       // A cast would truncate what the call rejects. With an id, only a printed call needs one.
-      SqlType scalarType = parameter.type().getScalarType();
-      if (context.storesIds() && TypeCoercion.isString(scalarType) && scalarType.precision() >= 0) {
+      if (context.storesIds() && limitsLength(parameter)) {
         continue;
       }
       if (argumentOids.get(index) != DomainDescriptor.getDeclaredOid(context.catalog, parameter)
@@ -195,6 +196,11 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
       }
     }
     return new CallTarget(context.textNormalizer.formatName(function), casts);
+  }
+
+  static boolean limitsLength(ColumnDescriptor parameter) {
+    SqlType scalarType = parameter.type().getScalarType();
+    return TypeCoercion.isString(scalarType) && scalarType.precision() >= 0;
   }
 
   /** Returns the type of the parameter of each argument of {@code call}. */

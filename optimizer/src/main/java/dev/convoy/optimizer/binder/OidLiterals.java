@@ -38,6 +38,7 @@ record OidLiterals(BindingContext context) {
                 context
                     .catalog
                     .findRelation(reference.objectId())
+                    .filter(reference::acceptsObject)
                     .map(object -> new Constant(SqlType.UNKNOWN, formatInput(reference, object))));
   }
 

@@ -2,9 +2,13 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.SqlParser;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.TypeCoercion;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,20 +32,32 @@ record TypeChangeRewriter(BindingContext context) {
   /** Returns the text to store for the condition {@code storedSql} of {@code oldTable}. */
   String rewriteCondition(
       String storedSql, TableDescriptor oldTable, TableDescriptor newTable, boolean isPredicate) {
+    // A wider argument may no longer match the function of a call that has an id.
+    BiPredicate<SqlType, SqlType> keepsText =
+        ObjectReferences.listNames(storedSql).stream()
+                .anyMatch(name -> name.isFunction() && name.findId().isPresent())
+            ? SqlType::equals
+            : TypeCoercion::isWidening;
     if (SqlParser.listColumnNames(storedSql).stream()
-        .allMatch(
-            name -> TypeCoercion.isWidening(getType(oldTable, name), getType(newTable, name)))) {
+        .allMatch(name -> keepsText.test(getType(oldTable, name), getType(newTable, name)))) {
       return storedSql;
     }
     // As in PostgreSQL, the calls of a condition are resolved again for the new types.
     String sql =
         TextNormalizer.qualifyBuiltInCalls(
-            context.catalog, TextNormalizer.replaceIds(context.catalog, storedSql));
+            context.catalog,
+            ObjectReferences.replaceIds(context.catalog, storedSql, object -> !needsId(object)));
     String typed = context.textNormalizer.addLiteralCasts(sql, () -> bindCondition(oldTable, sql));
     Runnable binding = () -> bindCondition(newTable, typed);
     return isPredicate
         ? context.textNormalizer.makeAbsoluteWithNames(typed, binding)
         : context.textNormalizer.makeAbsolute(typed, binding);
+  }
+
+  /** No cast selects the overload of a call that passes a string of limited length. */
+  private static boolean needsId(RelationDescriptor object) {
+    return object instanceof FunctionDescriptor function
+        && function.parameters().stream().anyMatch(FunctionInvocation::limitsLength);
   }
 
   private SqlType getType(TableDescriptor table, String columnName) {

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -233,6 +234,14 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
 
   /** Returns the stored text {@code sql} with the current name of each object that has an id. */
   public static String replaceIds(Catalog catalog, String sql) {
+    return replaceIds(catalog, sql, _ -> true);
+  }
+
+  /**
+   * As {@link #replaceIds(Catalog, String)}, only for the objects that {@code isReplaced} accepts.
+   */
+  public static String replaceIds(
+      Catalog catalog, String sql, Predicate<RelationDescriptor> isReplaced) {
     if (!ID_QUALIFIER.matcher(sql).find()) {
       return sql;
     }
@@ -242,7 +251,12 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
       Name name = findName(token).orElse(null);
       RelationDescriptor object =
           name == null ? null : name.findId().flatMap(catalog::findRelation).orElse(null);
-      if (name != null && object != null) {
+      if (name != null
+          && object != null
+          && isReplaced.test(object)
+          && OidReference.parseName(name)
+              .map(literal -> literal.acceptsObject(object))
+              .orElse(true)) {
         Optional<OidReference> reference = OidReference.parseName(name);
         text.append(sql, copiedLength, token.start("schema"))
             .append(

@@ -39,6 +39,16 @@ public record OidReference(long objectId, Kind kind) {
                     .findFirst());
   }
 
+  /** Returns whether {@code object} is of the kind that this reference denotes. */
+  public boolean acceptsObject(RelationDescriptor object) {
+    return switch (kind) {
+      case REGTYPE, REGTYPE_ARRAY ->
+          object instanceof EnumDescriptor || object instanceof DomainDescriptor;
+      case REGPROC, REGPROCEDURE -> object instanceof FunctionDescriptor;
+      case REGNAMESPACE -> object instanceof RelationDescriptor.Schema;
+    };
+  }
+
   public String toSql() {
     return QUALIFIER_PREFIX + objectId + "." + kind.getFunctionName() + "()";
   }

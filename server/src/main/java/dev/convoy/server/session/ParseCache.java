@@ -28,13 +28,13 @@ public final class ParseCache {
   /** As {@link SqlParser#parseStatements}. */
   public static List<ParsedStatement> parseStatements(String sql) {
     if (sql.length() > MAX_SQL_LENGTH) {
-      return SqlParser.parseStatements(sql);
+      return SqlParser.parseClientStatements(sql);
     }
     ParsedStatement cached = STATEMENTS.getIfPresent(sql);
     if (cached != null) {
       return List.of(cached);
     }
-    List<ParsedStatement> statements = SqlParser.parseStatements(sql);
+    List<ParsedStatement> statements = SqlParser.parseClientStatements(sql);
     int hash = sql.hashCode();
     // An access control statement may contain a password.
     if (statements.size() == 1
