@@ -171,7 +171,7 @@ final class MessageWriter {
       writeShort(0); // column number
       writeInt(columns.getTypeOid(column));
       writeShort(PostgresTypes.getSize(type));
-      writeInt(columns.elementOids().containsKey(column) ? -1 : PostgresTypes.getModifier(type));
+      writeInt(columns.findElementOid(column) != null ? -1 : PostgresTypes.getModifier(type));
       writeShort(binaryColumns.get(column) ? 1 : 0);
     }
     endMessage(start);

@@ -71,8 +71,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
               writers,
               column ->
                   binaryColumns.get(column)
-                      ? BinaryFormat.createWriter(
-                          types.get(column), columns.elementOids().get(column))
+                      ? BinaryFormat.createWriter(types.get(column), columns.findElementOid(column))
                       : objectNames.createWriter(types.get(column), context));
           return (vectors, row) -> target.writeDataRow(vectors, writers, row);
         });

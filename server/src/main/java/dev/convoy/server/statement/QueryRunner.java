@@ -24,6 +24,7 @@ import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.ObjectNames;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
@@ -310,7 +311,11 @@ public final class QueryRunner {
     Snapshot snapshot = context.snapshot();
     OwnWriteBarrier.awaitWrites(context, plan.getCurrent().plan());
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
-    boolean isCacheEnabled = usesCaches && context.settings().isEnabled(Setting.ENABLE_CACHE);
+    // A result that workers of an earlier release have computed must not outlast the upgrade.
+    boolean isCacheEnabled =
+        usesCaches
+            && context.settings().isEnabled(Setting.ENABLE_CACHE)
+            && context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.LATEST);
     // A system table is computed once, so that all of its scans agree.
     Map<Long, Batch> systemTables = new ConcurrentHashMap<>();
     QueryExecution execution =

@@ -94,7 +94,8 @@ record RemotePlan(
     return new RemotePlan(
         computeDigest(List.copyOf(reads), catalog),
         List.copyOf(reads),
-        ResultColumns.of(query),
+        // The coordinator supplies the OIDs, which release 0.3.0 cannot decode.
+        ResultColumns.of(query).withElementOids(null),
         entry);
   }
 

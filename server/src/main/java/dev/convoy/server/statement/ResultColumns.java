@@ -4,21 +4,27 @@ import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.types.io.Appended;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names and types of the columns of a result.
  *
  * @param declaredTypes the types that a client is told, which lack derived modifiers
- * @param elementOids see {@link BoundQuery#elementOids}
+ * @param elementOids see {@link BoundQuery#elementOids}; null if there are none
  */
 public record ResultColumns(
     List<String> names,
     List<SqlType> types,
     List<SqlType> declaredTypes,
-    Map<Integer, Integer> elementOids) {
+    @Appended @Nullable Map<Integer, Integer> elementOids) {
+  public ResultColumns {
+    elementOids = (elementOids == null || elementOids.isEmpty()) ? null : elementOids;
+  }
+
   public ResultColumns(List<String> names, List<SqlType> types, List<SqlType> declaredTypes) {
     this(names, types, declaredTypes, Map.of());
   }
@@ -40,13 +46,17 @@ public record ResultColumns(
         write.getReturningElementOids());
   }
 
-  public ResultColumns withElementOids(Map<Integer, Integer> newOids) {
+  public ResultColumns withElementOids(@Nullable Map<Integer, Integer> newOids) {
     return new ResultColumns(names, types, declaredTypes, newOids);
+  }
+
+  public @Nullable Integer findElementOid(int index) {
+    return elementOids == null ? null : elementOids.get(index);
   }
 
   /** The OID of an array of a user's type follows that of the type. */
   public int getTypeOid(int index) {
-    Integer elementOid = elementOids.get(index);
+    Integer elementOid = findElementOid(index);
     return elementOid == null ? PostgresTypes.getOid(declaredTypes.get(index)) : elementOid + 1;
   }
 
