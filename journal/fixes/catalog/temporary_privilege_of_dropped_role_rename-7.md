@@ -8,4 +8,4 @@ Found by independent test, rename-7.
 
 **Open.** No fix was attempted.
 
-**Test.** `KnownIssueTest.dropsThePrivilegesOnTheTemporaryTablesOfOtherSessions`, which is expected to fail.
+**Test.** None yet.
