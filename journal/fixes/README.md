@@ -61,6 +61,7 @@
 - [optimizer-2: a reused plan took `current_user` from a custom setting](optimizer/reused_plan_replaced_role_optimizer-2.md)
 - [apps-2, apps-6: conjuncts above a view's filter with a scalar subquery](optimizer/scalar_filter_above_view_item_apps-2.md)
 - [optimizer-9: a correlated subquery read a sequence once for each outer row](optimizer/sequence_read_for_each_row_optimizer-9.md)
+- [tally-3: a worker of 0.3.0 does not know the check of a set](optimizer/set_check_on_older_worker_tally-3.md)
 - [optimizer-6: `setval` was called for a row whose condition had failed](optimizer/setval_for_failed_row_optimizer-6.md)
 - [binder-11: XX000 from a WITH query inside a subquery with several forms](optimizer/spool_shared_by_forms_binder-11.md)
 - [optimizer-5: a reader's subquery was merged into that of a policy](optimizer/subquery_merged_below_barrier_optimizer-5.md)
@@ -74,6 +75,7 @@
 ## Execution
 
 - [design-2: Cached partial aggregates kept the old labels of an enum](execution/cached_enum_labels_design-2.md)
+- [tally-5: a cached result of older workers outlasted the upgrade](execution/cached_result_of_older_workers_tally-5.md)
 - [recovery-11: adding a node made open cursors fail](execution/cursor_on_moved_replica_recovery-11.md)
 - [transactions-14: the cache returned a stale result after a rolled-back ADD COLUMN](execution/digest_of_rolled_back_column_transactions-14.md)
 - [A stream that was paused before its attempt started was never resumed](execution/early_frames_lost_resume.md)
@@ -123,6 +125,7 @@
 - [Replicas held state that no limit counted](storage/uncounted_replica_memory_stress-4.md)
 - [`TABLE convoy_index.NAME` returned a part of an unfinished index](storage/unfinished_index_rows.md)
 - [A duplicate key that cannot be printed stopped its shard](storage/unprintable_duplicate_key_recovery-2.md)
+- [tally-4: two kinds of changed predicate kept their index trusted](storage/unrecognized_changed_predicates_tally-4.md)
 - [stress-3: A duplicate of a wide key stopped its shard](storage/wide_duplicate_key_stress-3.md)
 - [`COPY` of wide rows failed with 53200 on many shards](storage/wide_row_load_on_many_shards.md)
 - [batches-10: One wide value among NULLs made every scan of its column fail](storage/wide_value_among_nulls_batches-10.md)
@@ -227,6 +230,7 @@
 - [simulation-3: a shard waits for a voter that the topology does not name](recovery/erased_voter_of_cancelled_move_simulation-3.md)
 - [rebuild-2: a table whose rewrites exceed the archive is not repaired](recovery/evicted_rewrites_rebuild-2.md)
 - [rebuild-1: a commit of many rewrites stalled the metadata group](recovery/eviction_per_rewrite_rebuild-1.md)
+- [erasure-3: a start on an old backup overwrote the evidence in shared memory](recovery/evidence_copy_overwritten_erasure-3.md)
 - [disks-1: the shared log erased entries after a failed fsync](recovery/failed_checkpoint_drops_entries_disks-1.md)
 - [A peer with a stalled disk blocked the repair from an intact leader](recovery/failed_peer_blocks_repair_blocks-3.md)
 - [K32: a replaced node's first snapshot copy failed](recovery/failed_snapshot_copy_K32.md)
@@ -242,6 +246,7 @@
 - [ledger-1, ledger-5: a lost DROP deleted rows that were written after the recovery](recovery/lost_drop_ledger-1.md)
 - [volume-1: a lost column of a lost or changed enum kept a recovery pending](recovery/lost_enum_blocks_recovery_volume-1.md)
 - [operator-15: rows with a lost enum label took the next added one](recovery/lost_enum_label_operator-15.md)
+- [runbook-11: the loss of the metadata log lowered the cluster version](recovery/lost_log_lowered_version_runbook-11.md)
 - [survivors-5: accept-data-loss emptied a rewritten table (partly open)](recovery/lost_rewrite_survivors-5.md)
 - [ledger-4: a deleted segment of a running replica stopped the truncation of its log](recovery/missing_mapped_segment_ledger-4.md)
 - [ledger-2: accept-data-loss committed a prefix of a transaction](recovery/partial_commit_after_loss_ledger-2.md)
@@ -253,16 +258,19 @@
 - [K31: a replica never caught up](recovery/replica_never_caught_up_K31.md)
 - [operator-14: a resharding dropped the rows of a table whose first commits were lost](recovery/reshard_after_loss_drops_rows_operator-14.md)
 - [K1, K2: restored disks that look like a crash](recovery/restored_disks_K1.md)
+- [erasure-1: a file restore lost the rows of a node that was removed after the backup](recovery/restored_node_fenced_erasure-1.md)
 - [core-6, core-7: the record of a clean shutdown was trusted too much, and too briefly](recovery/restored_shutdown_record_core-6.md)
 - [assumptions-9: an interrupted copy of a snapshot failed at its next attempt](recovery/resumed_snapshot_copy_assumptions-9.md)
 - [recovery-6, recovery-7: a new column or table showed the values of a lost one](recovery/reused_identifiers_recovery-6.md)
 - [rescue-1 to rescue-8: faults in the repair of lost rewrites](recovery/rewrite_repair_rescue-1.md)
 - [audit-1: a role change waited for the leader's stalled disk](recovery/role_change_on_stalled_disk_audit-1.md)
+- [erasure-4: a backup under a leader of 0.3.0 reported that there was no leader](recovery/sequence_backup_under_old_leader_erasure-4.md)
 - [recovery-8: a shard whose members were all abandoned never served again](recovery/shard_without_survivor_recovery-8.md)
 - [K3, K4: an operator's command lost writes silently](recovery/silent_operator_commands_K3.md)
 - [recover-7: one start with a corrupt key block lost a whole shard](recovery/skipped_entries_in_checkpoint_recover-7.md)
 - [network-1: a node that restarted behind a slow link never caught up](recovery/slow_catch_up_network-1.md)
 - [A repair waited for the idle snapshot of its source](recovery/snapshot_after_unreadable_entry.md)
+- [erasure-2: an upgrade stopped a cluster that had returned to 0.3.0](recovery/stale_evidence_stops_upgrade_erasure-2.md)
 - [core-1: one stalled disk stopped all writes](recovery/stalled_disk_core-1.md)
 - [disks-2: a stalled disk still blocked writes for 11 s](recovery/stalled_disk_disks-2.md)
 - [A write hung if one replica was down and the disk of another was stalled](recovery/stalled_follower_blocks-6.md)
@@ -289,6 +297,7 @@
 - [N3: --assign-cluster-id accepts a directory of another cluster](cluster/foreign_directory_of_first_release_N3.md)
 - [upgrades-6: a 0.1.0 data directory of another cluster was admitted](cluster/foreign_first_release_directory_upgrades-6.md)
 - [nonces-3: one wrong metadata directory made all data nodes delete their replicas](cluster/foreign_metadata_member_nonces-3.md)
+- [The fix of conduit-12 changed a released layout](cluster/layout_of_result_columns.md)
 - [Replicas can have different segments after an upgrade](cluster/layouts_after_upgrade_D21.md)
 - [K44: a load by 192 connections collapsed the cluster](cluster/load_by_many_connections_K44.md)
 - [core-2: a query hung after a connection reset between two workers](cluster/lost_last_frame_core-2.md)
@@ -317,6 +326,7 @@
 
 - [`ALTER TABLE` ran its actions in the written order](catalog/alter_table_action_order.md)
 - [design-10: a later write of a batch used a schema without `USAGE`](catalog/batch_skipped_schema_usage_design-10.md)
+- [rename-5: a call with a `varchar(n)` domain parameter moved to a later overload](catalog/call_with_limited_string_rename-5.md)
 - [design-6: another session's DROP DOMAIN ... CASCADE shifted the columns of a temporary table](catalog/cascade_into_temporary_table_design-6.md)
 - [catalog-5: a cascade restored the policies that its statement had removed](catalog/cascade_restored_policy_catalog-5.md)
 - [access-17: the error of `DROP DOMAIN ... CASCADE` showed another role's rows](catalog/cascade_showed_foreign_row_access-17.md)
@@ -340,6 +350,7 @@
 - [clients-16: a new role sees the statements of a dropped role of the same name](catalog/dropped_role_statements_clients-16.md)
 - [stress-1: Columns of a large enum exhausted the heap of all nodes](catalog/enum_columns_heap_stress-1.md)
 - [stress-4: Many constants of an enum exhausted the heap](catalog/enum_constants_heap_stress-4.md)
+- [runbook-15: a view's equal subqueries were printed differently](catalog/equal_subqueries_printed_differently_runbook-15.md)
 - [catalog-2: a function of another schema caused 40001](catalog/function_of_other_schema_catalog-2.md)
 - [Plans and errors showed values that a role could not select](catalog/hidden_values_clients-9.md)
 - [access-12: a role with `INSERT` on some columns could not use an identity column](catalog/identity_with_column_privileges_access-12.md)
@@ -375,18 +386,25 @@
 - [Privileges followed a name, and not a relation](catalog/relation_identity_clients-1.md)
 - [design-5: renaming a function or type changed the meaning of views, policies and bodies](catalog/rename_changes_implied_names_design-5.md)
 - [access-20: a replaced function gave a check a side effect](catalog/replaced_function_in_check_access-20.md)
+- [tally-1: concurrent reservations made a cyclic sequence repeat its values early](catalog/reservations_wrapped_a_cycle_tally-1.md)
+- [rename-2: a function took the columns of a later table with the name of its result table](catalog/result_table_name_reused_rename-2.md)
 - [design-17: a rewrite failed on a NOT VALID check of another column's domain](catalog/rewrite_checks_not_valid_domain_design-17.md)
+- [rename-6: a rollback undoes `setval` in three cases where PostgreSQL keeps it](catalog/rollback_undoes_setval_rename-6.md)
 - [stress-6: Renaming a schema with thousands of tables stopped the cluster](catalog/schema_rename_policy_check_stress-6.md)
 - [conduit-7: a function's body resolved names in other schemas than in PostgreSQL](catalog/search_path_of_function_conduit-7.md)
 - [access-11: `nextval` and `setval` needed no `USAGE` on the schema](catalog/sequence_without_schema_usage_access-11.md)
 - [conduit-3: a function that returns `SETOF` a table mislabeled its columns after a migration](catalog/set_of_migrated_table_conduit-3.md)
 - [journey-1: `setval` after an `ALTER SEQUENCE` that changed no option survived the rollback](catalog/setval_after_idempotent_alter_journey-1.md)
 - [catalog-3: a rollback undid `setval` after `OWNED BY`](catalog/setval_after_owned_by_catalog-3.md)
+- [tally-2: `setval` of a `nextval` was refused for a single row](catalog/single_setval_of_nextval_refused_tally-2.md)
+- [runbook-12: `public.t.*` in a view was printed as `t.*`](catalog/star_lost_its_schema_runbook-12.md)
 - [conduit-2: a stored call truncated its argument to a `varchar(n)` domain](catalog/stored_call_truncated_argument_conduit-2.md)
+- [rename-4: a role could break all catalogs by writing a stored id](catalog/stored_id_in_statement_rename-4.md)
 - [design-16: stored definitions missed some references](catalog/stored_texts_miss_references_design-16.md)
 - [access-9: after `SET ROLE`, a session still changed subscriptions](catalog/subscription_statement_as_login_role_access-9.md)
 - [A user's table replaced a catalog view](catalog/table_hides_catalog_view_leads-14.md)
 - [DROP INDEX for a temporary table dropped a permanent index](catalog/temporary_index_names_orm-6.md)
+- [rename-7: a new role inherits a dropped role's privilege on a temporary table](catalog/temporary_privilege_of_dropped_role_rename-7.md)
 - [access-15: after `SET ROLE`, a role read another role's temporary table](catalog/temporary_table_without_owner_access-15.md)
 - [reports-1: after a text column became an enum, its checks and indexes did not follow RENAME VALUE](catalog/text_to_enum_keeps_literals_reports-1.md)
 - [design-15: ALTER COLUMN TYPE read the literals of defaults and checks as values of the new type](catalog/type_change_reads_literals_again_design-15.md)
@@ -396,11 +414,13 @@
 - [backups-12: after an upgrade, a view over a user's table named pg_locks read the catalog relation](catalog/upgraded_view_reads_catalog_backups-12.md)
 - [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
 - [Schema changes altered or broke existing views](catalog/view_meaning_transactions-8.md)
+- [rename-1: a view over a function that returns `SETOF` a table broke after `RENAME COLUMN`](catalog/view_over_table_function_rename-1.md)
 - [access-14: a view read a sequence with the privileges of its reader](catalog/view_read_sequence_as_reader_access-14.md)
 - [N14: an upgrade from 0.2.0 changed the answers of stored views](catalog/view_types_after_upgrade_N14.md)
 - [An upgrade broke views with `*` on a system table](catalog/views_of_system_tables_operator-15.md)
 - [access-5: the warm-up repeated a role's query as the superuser](catalog/warm_up_as_superuser_access-5.md)
 - [design-7: the JSON of a whole row in a view omitted added columns and kept old names](catalog/whole_row_json_in_view_design-7.md)
+- [rename-3: widening a column was refused if its check called an overloaded function](catalog/widened_argument_of_check_rename-3.md)
 - [apps-1: a catalog query missed the first column of a primary key](catalog/zero_based_vectors_apps-1.md)
 
 ## SQL
@@ -408,8 +428,10 @@
 - [`ADD COLUMN` stored a date outside its range](sql/added_default_out_of_range.md)
 - [connectors-4: a subquery with another alias was taken for a grouping key](sql/alias_in_grouping_key_connectors-4.md)
 - [values-8, suites-8, drivers-7: element types of arrays](sql/array_element_types_values-8.md)
+- [conduit-12: an array of a domain was described as an array of its base type](sql/array_of_domain_described_as_base_conduit-12.md)
 - [drivers-1: array input removes Unicode spaces](sql/array_spaces_drivers-1.md)
 - [suites-7, K14, K15: an empty match at the end, with a back reference](sql/back_reference_at_end_suites-7.md)
+- [conduit-10: pgjdbc rounded a numeric column to its old scale](sql/changed_modifier_of_prepared_result_conduit-10.md)
 - [The schema of a column reference was ignored](sql/column_with_schema_plain-3.md)
 - [A constant expression that is a grouping key was NULL inside other items](sql/constant_grouping_key_apps-7.md)
 - [`CREATE TABLE AS` dropped a cast to the derived type](sql/created_table_ignores_cast_plain-2.md)
@@ -419,8 +441,10 @@
 - [leads-8: `json_agg(DISTINCT row)` kept equal rows, and `time[]` had a time for infinity](sql/distinct_json_rows_leads-8.md)
 - [values-5: `jsonb_agg(DISTINCT t)` sorted `timestamptz` values by their text](sql/distinct_json_times_values-5.md)
 - [suites-3: a subquery did not match the same one in GROUP BY](sql/equal_subqueries_in_group_by_suites-3.md)
+- [tally-6: an equivalent search path moves a prepared literal, and a function cannot be replaced](sql/equivalent_search_path_tally-6.md)
 - [values-6, values-10, optimizer-6, suites-4: floating-point results in another order of operations](sql/floating_point_order_values-6.md)
 - [user-9: Four differences in casts, whole rows and collations](sql/four_differences_in_casts_user-9.md)
+- [conduit-9: four small differences from PostgreSQL](sql/four_small_differences_conduit-9.md)
 - [drivers-7: long identifiers, and the names of `regclass` values](sql/identifiers_and_regclass_names_drivers-7.md)
 - [The schema of a type, function or operator was ignored](sql/ignored_schemas_upgrades-2.md)
 - [A grouping key inside `BETWEEN` or an implicit cast was not recognized](sql/implicit_grouping_keys_connectors-leads.md)
@@ -469,6 +493,7 @@
 - [batches-7: an upsert raised 21000 for a row whose conflict an earlier row had removed](sql/upsert_frees_its_key_batches-7.md)
 - [user-8: a multi-row upsert permuted the rows of RETURNING](sql/upsert_permutes_returning_user-8.md)
 - [reports-2: ON CONFLICT did not check the domains of a proposed row](sql/upsert_skips_domain_check_reports-2.md)
+- [conduit-11: a value lost its domain, and a call took the overload for the base type](sql/value_loses_its_domain_conduit-11.md)
 - [apps-8: a view's derived precision, and a cast as a grouping key](sql/view_modifiers_and_cast_keys_apps-8.md)
 - [A window evaluated a volatile `FILTER` twice](sql/volatile_window_filter_spools-1.md)
 - [access-1: the stricter parser refused valid zone names](sql/zone_names_access-1.md)
@@ -493,6 +518,7 @@
 - [The query of an idle cursor ran past statement_timeout](clients/idle_cursor_timeout_orm-4.md)
 - [reports-11: `bytea_output = escape` had no effect](clients/ignored_bytea_output_reports-11.md)
 - [clients-15: a late timeout fails the next statement](clients/late_timeout_clients-15.md)
+- [N44: statement_timeout is late on an overloaded node](clients/late_timeout_under_overload_N44.md)
 - [Malformed binary numerics and arrays were accepted](clients/malformed_binary_values.md)
 - [Three leads: suspended portals, removed nodes, arrays of wide numerics](clients/portals_logins_numerics_orm-leads.md)
 - [clients-3, transactions-2: a prepared `SELECT *` returns values under other names](clients/prepared_column_names_clients-3.md)
@@ -523,7 +549,10 @@
 - [upgrades-3: `backup --resume` refused a backup whose first host had restarted](transfer/backup_resume_upgrades-3.md)
 - [operator-9: after one backup on a clock that was ahead, `--to-time` restored an older backup](transfer/backup_time_after_a_wrong_clock_operator-9.md)
 - [backups-15: a backup under a default role omitted roles and privileges](transfer/backup_with_default_role_backups-15.md)
+- [manifest-5: a first row with a boolean above booleans was taken for the header](transfer/boolean_row_taken_for_header_manifest-5.md)
+- [A restore turned a body after `RETURN` into a quoted one](transfer/bound_body_restored_as_quoted_runbook-lead.md)
 - [assumptions-6: a box default was cut at its first comma](transfer/box_default_truncated_assumptions-6.md)
+- [runbook-14: a repository restore changed the `bpchar` values of 0.1.0](transfer/bpchar_of_first_release_runbook-14.md)
 - [runbook-1: a restore bound a built-in call to a user's later overload](transfer/built_in_call_takes_overload_runbook-1.md)
 - [operator-7: U+FEFF was removed from a first value](transfer/byte_order_mark_operator-7.md)
 - [operator-3: `restore --table` reused a sequence whose cached values were restored ids](transfer/cached_values_of_a_shared_sequence_operator-3.md)
@@ -533,6 +562,7 @@
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
 - [subscriptions-11: a change of a column's collation was ignored](transfer/collation_change_ignored_subscriptions-11.md)
 - [subscriptions-7: a column that was replaced during a copy was committed as NULL](transfer/column_replaced_during_copy_subscriptions-7.md)
+- [decoder-1: a subscription with a partitioned table lags on a very busy source](transfer/commit_point_on_busy_source_decoder-1.md)
 - [subscriptions-8: half of a transaction showed while it waited for a standby](transfer/commit_waits_for_standby_subscriptions-8.md)
 - [N11: a composite value in text_columns was outdated after ALTER TYPE](transfer/composite_text_outdated_N11.md)
 - [`import` ran out of a node's memory on a dump with conflict clauses](transfer/conflict_dump_memory_repairs-4.md)
@@ -560,6 +590,7 @@
 - [archive-4: `import` dropped a foreign key to a table with the name of an omitted function](transfer/foreign_key_taken_for_a_call_archive-4.md)
 - [conduit-5: rows kept the former name of a new label](transfer/former_label_accepted_conduit-5.md)
 - [runbook-10: `restore --table` refused an unchanged function of a backup of 0.3.0](transfer/function_of_an_earlier_backup_runbook-10.md)
+- [runbook-13: a restore widened access through an owner](transfer/function_of_another_owner_runbook-13.md)
 - [runbook-4: `restore --table` did not recognize an equal function](transfer/function_with_another_type_id_runbook-4.md)
 - [assumptions-2: a key with a generated column matched another row](transfer/generated_key_changes_wrong_row_assumptions-2.md)
 - [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)
@@ -601,8 +632,10 @@
 - [subscriptions-10: a partition that was created, filled and truncated kept its rows](transfer/new_partition_truncated_subscriptions-10.md)
 - [wire-8: a slot that was created again after a failover was accepted](transfer/new_slot_after_failover_wire-8.md)
 - [subscriptions-14: a new table of a publication was not listed as ignored](transfer/new_table_not_listed_subscriptions-14.md)
+- [manifest-4: a role stored NULL in another role's NOT NULL domain](transfer/null_in_another_roles_domain_manifest-4.md)
 - [backups-6: a repository restore kept the OIDs in `regclass` columns](transfer/oids_in_a_repository_backups-6.md)
 - [N19: a restore granted the default privileges of an old backup in all schemas](transfer/old_default_privileges_N19.md)
+- [runbook-17: an older backup of an ordinary role has no owners of views](transfer/older_backup_without_owners_runbook-17.md)
 - [backups-5: a materialized view that was left out failed the restore](transfer/omitted_materialized_view_backups-5.md)
 - [tools-6: `import` omitted rows that were not empty](transfer/omitted_rows_tools-6.md)
 - [bounds-7: a backup with an overflowing index predicate could not be restored](transfer/overflowing_index_predicate_bounds-7.md)
@@ -620,6 +653,7 @@
 - [access-10: a password appeared in last_error and the log](transfer/password_in_last_error_access-10.md)
 - [runbook-7: an imported policy or function with `ONLY` saw the rows of all partitions](transfer/policy_reads_only_a_parent_runbook-7.md)
 - [A dumped primary key was cut at a parenthesis in a column name](transfer/primary_key_with_parenthesis_upgrades-4.md)
+- [manifest-3: `restore --table` took a product for a `*` target](transfer/product_taken_for_star_manifest-3.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
 - [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)
 - [subscriptions-2: a replaced and renamed column was NULL for good](transfer/replaced_column_is_null_subscriptions-2.md)
@@ -627,6 +661,7 @@
 - [operator-10: a restore gave the administrator's objects to the restoring superuser](transfer/restore_changes_owner_operator-10.md)
 - [archive-7: a restore by a user with a default role changed a table's owner](transfer/restore_ignores_default_role_archive-7.md)
 - [K59, K61: what `restore` still refuses](transfer/restore_limits_K59.md)
+- [manifest-6: an unfinalized cluster got restore marks that 0.3.0 cannot pass](transfer/restore_marks_before_finalization_manifest-6.md)
 - [operator-4, operator-18: default settings stopped `restore` and `backup`](transfer/restore_obeys_settings_operator-4.md)
 - [wire-9: a restore of the source that undid only DDL went unnoticed](transfer/restore_undoes_column_wire-9.md)
 - [operator-5: `restore` gave a revoked table back to a role](transfer/restore_widens_privileges_operator-5.md)
@@ -644,11 +679,14 @@
 - [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
 - [runbook-8: a backup stored a position that `setval` had lowered after its snapshot](transfer/sequence_set_after_the_snapshot_runbook-8.md)
+- [manifest-2: steady calls of `setval` failed every backup](transfer/setval_fails_backups_manifest-2.md)
 - [backups-9: a user's `setval` took the calls of a restore](transfer/setval_overload_backups-9.md)
 - [subscriptions-6: a source renamed the labels of other tables](transfer/shared_enum_label_renamed_subscriptions-6.md)
+- [runbook-16: a restored table and its former partner return the same ids](transfer/shared_sequence_after_undo_runbook-16.md)
 - [stream-3: with many partitions, unrelated DDL raised the lag to 6 s](transfer/slow_read_of_many_partitions_stream-3.md)
 - [`import` dropped a row of empty strings and a trailing comma, and rounded intervals](transfer/small_import_changes_upgrades-12.md)
 - [stream-4: after a burst of DDL, a subscription waited for any open transaction](transfer/snapshot_after_burst_of_ddl_stream-4.md)
+- [decoder-2: a subscription stayed `streaming` although its source could not decode a transaction](transfer/source_cannot_decode_transaction_decoder-2.md)
 - [wire-12: a source in WIN1252 sorted differently](transfer/source_encoding_order_wire-12.md)
 - [assumptions-14: sslrootcert was ignored with sslmode=require](transfer/sslrootcert_ignored_assumptions-14.md)
 - [leads-3: a large dump lost the rows with a known foreign key value](transfer/staged_import_and_foreign_keys_leads-3.md)
@@ -671,6 +709,7 @@
 - [assumptions-3: the copy had rows that the stream never changed](transfer/two_publications_stale_rows_assumptions-3.md)
 - [operator-7: unannotated Parquet strings were stored as hexadecimal text](transfer/unannotated_parquet_strings_operator-7.md)
 - [answers-2, answers-4, answers-7: three kinds of value were still rounded](transfer/unchecked_values_answers-2.md)
+- [manifest-1: an ordinary role's unfinished restore failed the superuser's logical backups](transfer/unfinished_restore_fails_backups_manifest-1.md)
 - [leads-5: a schema change that the source had not flushed was adopted](transfer/unflushed_column_adopted_leads-5.md)
 - [archive-1: a dump with the default collation `C.utf8` gave wrong answers](transfer/unicode_default_of_a_dump_archive-1.md)
 - [subscriptions-18: CREATE UNIQUE INDEX on a subscribed table raised 55000](transfer/unique_index_refused_subscriptions-18.md)
@@ -683,6 +722,7 @@
 - [leads-9: `--upsert` kept the older value](transfer/upsert_order_leads-9.md)
 - [answers-1: `--upsert` refused a file without a `NOT NULL` column](transfer/upsert_required_column_answers-1.md)
 - [user-5: `import --upsert` failed for tables with further keys](transfer/upsert_with_other_keys_user-5.md)
+- [decoder-3: a view made a subscription fail when `text` became `varchar`](transfer/view_prevents_narrower_string_decoder-3.md)
 - [dialect-6: `restore` left out views of a 0.1.0 backup](transfer/views_of_first_format_backups_dialect-6.md)
 - [subscriptions-4: WAIT returned before a schema change below its LSN](transfer/wait_before_schema_change_subscriptions-4.md)
 - [wire-10: WAIT succeeded on a failed subscription for a commit that it lacked](transfer/wait_on_failed_subscription_wire-10.md)
@@ -694,9 +734,13 @@
 
 - [K9: raising terms at a barrier had no test](testing/barrier_test_K9.md)
 - [The manual of 0.3.0 contradicted itself, and made exceptions to the brief](testing/contradictions_and_exceptions_of_0_3_0.md)
+- [N69: The test of an open bug was deleted](testing/deleted_known_issue_test_N69.md)
+- [N63: History tests discarded availability violations](testing/discarded_availability_N63.md)
 - [K10: five answers at 2 TB were too high](testing/higher_counts_at_scale_K10.md)
 - [The history check's clients moved to other nodes](testing/history_check_client_failover.md)
 - [SubscriptionFaultTest killed the node after its copy had committed](testing/kill_after_subscription_copy.md)
+- [The crashes and hangs of 0.3.0 at ten times their size](testing/limits_at_ten_times.md)
+- [N59: History tests omitted faults without a report](testing/omitted_faults_N59.md)
 - [Statements of the documents that contradicted each other](testing/promise_contradictions.md)
 - [RandomSubscriptionTest stalled once on an error of the source's decoder](testing/source_decoding_error_in_random_test.md)
 - [dialect-leads: sentences of the manual that were not true](testing/statements_of_the_manual_dialect-leads.md)

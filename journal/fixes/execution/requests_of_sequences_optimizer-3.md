@@ -8,7 +8,7 @@ Found by independent test, optimizer-3.
 
 **Fix.** [`SequenceRequests`](../../decisions/catalog/bounded_sequence_requests.md) bounds and counts the requests of a statement for each sequence.
 Its test showed a wrong answer too: `setval('s', nextval('s') + 1)` made all calls of `nextval` for a batch before the first `setval`. Like `currval` there, that now raises `0A000`.
-Calls whose sequence is no literal stay open (optimizer-3b): refusing them would withdraw `SELECT setval(oid, nextval(oid)) FROM pg_class`, and a fix needs evaluation row by row, which was not tried.
+That check [now runs with the statement](../catalog/single_setval_of_nextval_refused_tally-2.md), and so covers a sequence that is no literal (optimizer-3b).
 
 **Test.** `SequenceRoundTripTest`; `SequenceCountersTest`.
 

@@ -12,10 +12,10 @@ Found by an independent test, which listed the promises. The ids are those of th
 | Z4 | A metadata commit was lost with a warning | [The system was fixed](../recovery/damaged_commit_after_power_loss_N4.md). |
 | Z5 | Differences from PostgreSQL outside the two linked lists | `sql.md` links the other lists, and names the SQLSTATE of a deadlock. Released programs retry on that 40001. |
 | Z6 | Queries take no lock, but `nextval` does | A sequence is no table. The page names the case. |
-| Z7 | `CREATE INDEX` failed a `TRUNCATE` | See N36. |
+| Z7 | `CREATE INDEX` failed a `TRUNCATE` | The system was fixed, with N36. |
 | Z8 | A commit waits 1.5 s at a resharding, and 3.08 s were measured | Open, as N35. |
 | Z9 | An option for a foreign partition | There is none. The changelog was wrong. |
-| Z10 | What `restore` leaves out | See N41. |
+| Z10 | What `restore` leaves out | Open, as N41. The README's known issues name the checks and policies. |
 | Z11 | Secrets in a file backup | The promise is about the product's own backups. The procedure for copies of directories now says what they contain. |
 | Z12 | A write skips a domain check that calls an invalid function | Only while `check_function_bodies` is off, and with a notice. A restore needs it to load rows before the tables that such a function reads. |
 | Z13 | Errors of unread rows | Open, and in `known-issues.md`: `FETCH`, and results of over 16,777,216 rows. Both are explicit errors. |
@@ -27,9 +27,9 @@ Found by an independent test, which listed the promises. The ids are those of th
 | Id | Subject | Outcome |
 |---|---|---|
 | E1 | A key that is visible twice | [Fixed](../optimizer/key_visible_twice_N9.md) |
-| E2 | `INHERITS` in a subscription | See [N10](../transfer/inherits_parent_N10.md) |
-| E3 | A partition between two catalog reads | See [N12](../transfer/partition_attached_and_detached_N12.md) |
-| E4 | Restored disks | See [N1](../recovery/all_nodes_restored_N1.md) and [N2](../recovery/confirmed_rolled_back_volume_N2.md) |
+| E2 | `INHERITS` in a subscription | Refused: [N10](../transfer/inherits_parent_N10.md) |
+| E3 | A partition between two catalog reads | Fixed: [N12](../transfer/partition_attached_and_detached_N12.md) |
+| E4 | Restored disks | Open: [N1](../recovery/all_nodes_restored_N1.md) and [N2](../recovery/confirmed_rolled_back_volume_N2.md) |
 | E5, E6 | | Z4 and Z2 |
 | E7 | Partial transactions after `accept-data-loss` | No bug. The command follows the loss of a majority's disks, which is beyond the promise, and the rows no longer exist anywhere. |
 | E8 | "Acknowledged" and "started" by the commit log | Cannot be changed. Two executions that differ only in the delay of a write's reply look the same to every node. In one the reply precedes the query, so the write must be visible in both. |
