@@ -8,3 +8,4 @@ Open. Known in release 0.3.0, N41.
 
 No fix was tried. A restore could bind as for a stored text, if the backup listed overloads by age; those of 0.3.0 do not, so that rule could choose another function there.
 `KnownTransferIssueTest.restoresACallThatALaterOverloadMakesAmbiguous` shows it. `RandomBackupTest` creates no such overload.
+Its seeds 7, 8, 12 and 103 fail: a renamed type makes a quoted body invalid, and a check or policy that calls it is left out. The default run has the seeds 1 to 6; it had 12 before it covered functions.
