@@ -147,6 +147,7 @@
 - [`CREATE INDEX` failed beside `TRUNCATE`, although the index was stored](transactions/create_index_beside_truncate_network-2.md)
 - [history-9: `CREATE INDEX` fails, and the index is stored](transactions/create_index_outcome_history-9.md)
 - [A deadlock across a failed link lasted 60 s](transactions/deadlock_across_failed_link_leads-15.md)
+- [closing-1: waiters for one table delay the detection of a deadlock on others](transactions/deadlock_behind_other_waiters_closing-1.md)
 - [A deadlock through a row reservation was not detected](transactions/deadlock_through_reservation_history-10.md)
 - [A swap that a DELETE had prepared lost a concurrent write](transactions/delete_before_swap_swaps-leads.md)
 - [history-11: DROP INDEX made an update of a transaction's own rows fail](transactions/dropped_index_conflict_history-11.md)
@@ -396,6 +397,7 @@
 - [conduit-3: a function that returns `SETOF` a table mislabeled its columns after a migration](catalog/set_of_migrated_table_conduit-3.md)
 - [journey-1: `setval` after an `ALTER SEQUENCE` that changed no option survived the rollback](catalog/setval_after_idempotent_alter_journey-1.md)
 - [catalog-3: a rollback undid `setval` after `OWNED BY`](catalog/setval_after_owned_by_catalog-3.md)
+- [closing-3: one `setval` among the rows that call `nextval` runs out of order](catalog/setval_between_calls_of_nextval_closing-3.md)
 - [tally-2: `setval` of a `nextval` was refused for a single row](catalog/single_setval_of_nextval_refused_tally-2.md)
 - [runbook-12: `public.t.*` in a view was printed as `t.*`](catalog/star_lost_its_schema_runbook-12.md)
 - [conduit-2: a stored call truncated its argument to a `varchar(n)` domain](catalog/stored_call_truncated_argument_conduit-2.md)
@@ -412,6 +414,7 @@
 - [conduit-1: the type in a column definition list did not follow a rename](catalog/type_in_column_definition_list_conduit-1.md)
 - [acks-4: a former leader took a password that was never committed](catalog/uncommitted_password_acks-4.md)
 - [backups-12: after an upgrade, a view over a user's table named pg_locks read the catalog relation](catalog/upgraded_view_reads_catalog_backups-12.md)
+- [closing-4: a new view over a function reads the columns by their former names](catalog/view_after_swapped_columns_closing-4.md)
 - [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
 - [Schema changes altered or broke existing views](catalog/view_meaning_transactions-8.md)
 - [rename-1: a view over a function that returns `SETOF` a table broke after `RENAME COLUMN`](catalog/view_over_table_function_rename-1.md)
@@ -531,6 +534,7 @@
 - [clients-4: a repeated untyped parameter got another type than in PostgreSQL](clients/repeated_parameter_types_clients-4.md)
 - [operator-11: statements in a retained snapshot are described by the newest catalog](clients/retained_snapshot_describe_operator-11.md)
 - [history-3: a failed write with `RETURNING` leaks query memory](clients/returning_memory_leak_history-3.md)
+- [closing-2: a reused plan described an array of a domain by its base type](clients/reused_plan_describes_base_array_closing-2.md)
 - [Savepoints exhausted the heap](clients/savepoint_memory_orm-1.md)
 - [clients-17: a second Execute of a finished write is acknowledged](clients/second_execute_clients-17.md)
 - [The limit of session memory refused small sessions (cursors-1, cursors-2) and pgjdbc's rollback (cursors-7)](clients/session_memory_limits_cursors-1.md)

@@ -7,10 +7,12 @@ import dev.convoy.testing.SqlClient;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +43,29 @@ final class DomainParameterTest extends WireProtocolFixture {
           }
         }
         client.rollback();
+      }
+    }
+  }
+
+  @Test
+  void describesAnArrayOfADomainAlikeInEachExecution() throws SQLException {
+    try (Connection connection = cluster.connect(1);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE DOMAIN item AS integer; CREATE TABLE lists (id integer PRIMARY KEY, items item[])");
+      String url = Splitter.on('?').splitToList(connection.getMetaData().getURL()).getFirst();
+      try (Connection client =
+              DriverManager.getConnection(url + "?user=convoy&prepareThreshold=0");
+          PreparedStatement lookup =
+              client.prepareStatement("SELECT items FROM lists WHERE id = ?")) {
+        for (int id = 1; id <= 5; id++) {
+          lookup.setInt(1, id);
+          try (ResultSet rows = lookup.executeQuery()) {
+            assertThat(rows.getMetaData().getColumnTypeName(1)).isEqualTo("_item");
+          }
+        }
+      } finally {
+        statement.execute("DROP TABLE lists; DROP DOMAIN item");
       }
     }
   }

@@ -70,7 +70,8 @@ final class ErrorConfirmation implements BatchSource {
       BoundQuery query, Set<SqlState> states, EvaluationContext evaluation) {
     IdAllocator ids = new IdAllocator(query.ids().getNextId());
     PlanNode plan = ErrorColumns.rewrite(query.plan(), states, ids, evaluation);
-    return new BoundQuery(plan, query.columnNames(), query.declaredTypes(), ids);
+    return new BoundQuery(
+        plan, query.columnNames(), query.declaredTypes(), query.elementOids(), ids);
   }
 
   @Override

@@ -184,7 +184,10 @@ public final class PlanningService implements AutoCloseable {
                     environment));
     byte[] bytes =
         RecordCodec.encodeSharing(
-            RemotePlan.create(query, reads, current.catalog(), entry).appendDigest(binding));
+            RemotePlan.create(query, reads, current.catalog(), entry)
+                // The coordinator supplies the OIDs, which release 0.3.0 cannot decode.
+                .withColumns(ResultColumns.of(query).withElementOids(null))
+                .appendDigest(binding));
     if (bytes.length > MAX_REPLY_BYTES) {
       throw createRefusal("its plan has " + bytes.length + " bytes");
     }

@@ -383,7 +383,7 @@ public final class PreparedPlans {
                   offset + index < key.parameters().size()
                       ? key.parameters().get(offset + index)
                       : Placeholders.create(offset + index, type));
-      return new BoundQuery(plan, query.columnNames(), query.declaredTypes(), query.ids());
+      return query.withPlan(plan);
     }
 
     private Optional<RemotePlan> createPlan(Key key, Analysis analysis) {

@@ -94,8 +94,7 @@ record RemotePlan(
     return new RemotePlan(
         computeDigest(List.copyOf(reads), catalog),
         List.copyOf(reads),
-        // The coordinator supplies the OIDs, which release 0.3.0 cannot decode.
-        ResultColumns.of(query).withElementOids(null),
+        ResultColumns.of(query),
         entry);
   }
 
