@@ -13,3 +13,5 @@ Open, and not tried: a parameter of a prepared statement reaches the binder as a
 **Test.** `domain_results.slt`; `known-issues/conduit-11_parameter_loses_domain.slt` shows the open part.
 
 **Cost.** Not measured. A statement without a domain only tests that its map of marks is empty.
+
+**A regression.** The fix marked an upsert's proposed row with its domains, so the elements of an array were no longer checked. `upsert_row_order.slt` showed that, and the check now removes the mark.

@@ -370,7 +370,9 @@ final class ConflictBinder {
     for (int ordinal = 0; ordinal < row.size(); ordinal++) {
       ColumnDescriptor column = table.columns().get(ordinal);
       if (types.hasConstraints(column)) {
-        checks.add(evaluateForError(types.addChecks(row.get(ordinal), column)));
+        // The elements of an array that is marked with its domain would pass unchecked.
+        Column unchecked = new DomainValues(context).withDomain(row.get(ordinal), null);
+        checks.add(evaluateForError(types.addChecks(unchecked, column)));
       }
       if (!column.isNullable() && !nonNullColumns.contains(row.get(ordinal))) {
         checks.add(new IsNull(row.get(ordinal)));
