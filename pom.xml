@@ -241,8 +241,10 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-            <!-- One test JVM per eight cores, and at least one: a test may run several nodes. -->
-            <forkCount>0.125C</forkCount>
+            <!-- One test JVM per five cores, and at least one: a test may run several nodes. -->
+            <forkCount>0.2C</forkCount>
+            <!-- Starts the long classes of the packages history and correctness before the short ones of client. -->
+            <runOrder>reversealphabetical</runOrder>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

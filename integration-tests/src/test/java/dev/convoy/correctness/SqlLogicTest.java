@@ -1,13 +1,15 @@
 package dev.convoy.correctness;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static dev.convoy.correctness.SqlLogicFiles.CREATION;
+import static dev.convoy.correctness.SqlLogicFiles.listFileNames;
+import static dev.convoy.correctness.SqlLogicFiles.listFileRuns;
+import static dev.convoy.correctness.SqlLogicFiles.runFile;
+import static dev.convoy.correctness.SqlLogicFiles.runRecords;
 
 import dev.convoy.testing.PlanVariant;
 import dev.convoy.testing.QueryOutcome;
-import dev.convoy.testing.Resources;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import java.io.File;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,12 +30,10 @@ import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
 /**
- * Runs the recorded subquery cases under every plan variant on several nodes, and under every
- * strategy on one shard.
+ * Runs the recorded cases under every strategy, on several nodes and on one shard. The other plan
+ * variants have their own classes, so that they run in parallel.
  */
 final class SqlLogicTest {
-  private static final Pattern CREATION = Pattern.compile("(?i)create\\s+(table|view)\\s+(\\w+)");
-
   private static final Pattern SIDE_EFFECT =
       Pattern.compile("(?i)nextval|setval|set_config|\\binto\\b|last_query");
 
@@ -52,13 +52,6 @@ final class SqlLogicTest {
     withGateway.close();
   }
 
-  static Stream<String> listFileNames() {
-    return Stream.of(new File("src/test/resources/sqllogic").list())
-        .sorted()
-        .map(fileName -> fileName.replace(".slt", ""))
-        .filter(name -> name.matches(System.getProperty("sqllogic.files", ".*")));
-  }
-
   /** By default, the files in which definitions, roles and settings change between queries. */
   static Stream<String> listVerifiedFileNames() {
     String pattern =
@@ -68,28 +61,23 @@ final class SqlLogicTest {
   }
 
   static Stream<Arguments> listRuns() {
-    return listFileNames()
-        .flatMap(
-            name ->
-                Stream.concat(
-                    PlanVariant.STRATEGIES.stream()
-                        .map(
-                            strategy ->
-                                Arguments.of(
-                                    name, true, new PlanVariant(strategy, false, false, false, 0))),
-                    PlanVariant.listVariants().stream()
-                        .map(variant -> Arguments.of(name, false, variant))));
+    return listFileRuns(
+        variant ->
+            !variant.hasMinimalBudget()
+                && !variant.forcesSpilling()
+                && !variant.forcesReplanning());
   }
 
   @ParameterizedTest
   @MethodSource("listRuns")
-  void returnsRecordedResults(String name, boolean usesSingleShard, PlanVariant variant)
-      throws SQLException {
-    runRecords(
-        name,
-        usesSingleShard ? singleShard : TestCluster.getShared(),
-        variant,
-        (connection, record) -> record.findFailure(connection).stream().toList());
+  void returnsRecordedResults(String name, PlanVariant variant) throws SQLException {
+    runFile(name, TestCluster.getShared(), variant);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRuns")
+  void returnsRecordedResultsOnOneShard(String name, PlanVariant variant) throws SQLException {
+    runFile(name, singleShard, variant);
   }
 
   /**
@@ -173,32 +161,5 @@ final class SqlLogicTest {
 
   private static boolean isIdle(Connection connection) throws SQLException {
     return connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE;
-  }
-
-  /** Runs a record and returns its failures. */
-  private interface RecordRunner {
-    List<String> runRecord(Connection connection, SqlLogicRecord record) throws SQLException;
-  }
-
-  private static void runRecords(
-      String name, TestCluster cluster, PlanVariant variant, RecordRunner runner)
-      throws SQLException {
-    List<SqlLogicRecord> records =
-        SqlLogicRecord.parseRecords(Resources.readText("/sqllogic/" + name + ".slt"));
-    try (Connection connection = cluster.connect(1)) {
-      SqlClient client = new SqlClient(connection);
-      client.execute(variant.toSql() + "SET statement_timeout = '2min'");
-      List<String> failures = new ArrayList<>();
-      for (SqlLogicRecord record : records) {
-        failures.addAll(runner.runRecord(connection, record));
-      }
-      for (SqlLogicRecord record : records.reversed()) {
-        Matcher creation = CREATION.matcher(record.sql());
-        if (creation.lookingAt()) {
-          client.execute("DROP " + creation.group(1) + " IF EXISTS " + creation.group(2));
-        }
-      }
-      assertThat(failures).as("%s with %s", name, variant).isEmpty();
-    }
   }
 }
