@@ -6,7 +6,7 @@ Known in release 0.3.0, N15.
 
 **Cause.** `CREATE DATABASE` was not read.
 
-**Fix.** Another default than `C` is refused without `--byte-order-text`, [also `C.utf8`](unicode_default_of_a_dump_archive-1.md). A dump without `--create` does not name its collation, so it still gets only a message. That part is open.
+**Fix.** Another default than `C` is refused without `--byte-order-text`, except [`C.utf8`, which the columns get](unicode_default_of_a_dump_archive-1.md). A dump without `--create` does not name its collation, so it still gets only a message. That part is open.
 
 **Tried and undone.** Refusing such a dump if it has a column of text. With PostgreSQL 15, a database with `C` and one with `en-US`, whose `min(name)` differs, gave the same plain dump, apart from the random key of `\restrict`.
 So any rule that refuses the one refuses the other, whose import is documented and right.

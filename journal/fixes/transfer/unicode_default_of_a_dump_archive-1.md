@@ -6,9 +6,10 @@ Found by independent test, archive-1.
 
 **Cause.** The first fix of N15 gave only the columns that collation. Literals and computed text kept `C`.
 
-**Fix.** Such a dump needs `--byte-order-text` too, after which all text has the collation `C`. Keeping `C.utf8` would need a default collation of the cluster:
-`upper('ä')` names no imported object, so nothing that `import` creates can change its result, and the cluster's other tables rely on `C`.
+**Open.** A fix needs a default collation of the cluster: `upper('ä')` names no imported object, so nothing that `import` creates can change its result, and the cluster's other tables rely on `C`.
+A subscription to such a database has the same difference.
 
-**Test.** `ImportedMeaningTest.comparesAllTextAlikeAfterADefaultOfUnicode`. It replaces the test that expected the collation of the columns.
+**Tried and undone.** Refusing such a dump without `--byte-order-text`. That contradicted the decision that a default of `C.utf8` becomes that collation, and differed from subscriptions.
+It also left only an import in which `upper(name)` is wrong for every letter beyond ASCII. The columns now get the collation, and the import names the difference. With `--byte-order-text`, all text has `C`.
 
-**Cost.** These dumps need the option.
+**Test.** `ImportedMeaningTest.keepsTheDefaultCollationOfUnicode` checks the columns, and expects the failure for the literal.

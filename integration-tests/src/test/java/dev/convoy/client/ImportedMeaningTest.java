@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What the import of a dump leaves out does not change the meaning of what it keeps. */
 final class ImportedMeaningTest {
+  private static final String UNICODE_DATABASE = "CREATE DATABASE shop WITH LOCALE = 'C.UTF-8';\n";
   private static final String TABLE =
       """
       CREATE TABLE kept.bills (
@@ -205,10 +207,38 @@ final class ImportedMeaningTest {
   }
 
   @Test
-  void comparesAllTextAlikeAfterADefaultOfUnicode() throws Exception {
-    String dump = "CREATE DATABASE shop WITH LOCALE = 'C.UTF-8';\n" + TABLE;
-    assertThat(importDump(dump).exitStatus()).isEqualTo(1);
-    importDump(dump, "--byte-order-text").getCheckedOutput();
+  void keepsTheDefaultCollationOfUnicode() throws Exception {
+    importDump(
+            UNICODE_DATABASE
+                + """
+                CREATE DOMAIN kept.label AS text;
+                CREATE DOMAIN kept.code AS text COLLATE pg_catalog."C";
+                CREATE FUNCTION kept.fold(value text) RETURNS text LANGUAGE sql RETURN upper(value);
+                CREATE TABLE kept.towns (
+                    id integer,
+                    title character varying(9),
+                    aliases text[],
+                    label kept.label,
+                    code kept.code,
+                    plain text COLLATE pg_catalog."C"
+                );
+                INSERT INTO kept.towns VALUES (1, 'ä', '{ä}', 'ä', 'ä', 'ä');
+                """)
+        .getCheckedOutput();
+    assertThat(
+            client.queryValue(
+                "SELECT concat(upper(title), upper(aliases[1]), upper(label), kept.fold(title), upper(code), upper(plain)) FROM kept.towns"))
+        .isEqualTo("ÄÄÄÄää");
+    KnownIssues.expectFailure(
+        "archive-1",
+        () ->
+            assertThat(client.queryValue("SELECT upper(title) = upper('ä') FROM kept.towns"))
+                .isEqualTo("t"));
+  }
+
+  @Test
+  void comparesAllTextAlikeInByteOrder() throws Exception {
+    importDump(UNICODE_DATABASE + TABLE, "--byte-order-text").getCheckedOutput();
     assertThat(client.queryValue("SELECT upper(note) = upper('ä') FROM kept.bills")).isEqualTo("t");
   }
 

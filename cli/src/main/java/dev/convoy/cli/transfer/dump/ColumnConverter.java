@@ -9,6 +9,7 @@ import dev.convoy.server.subscription.TypeMapping;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
  * Chooses the type and the constraints of each dumped column.
  *
  * @param textColumnNames the columns that may lose their type or collation
+ * @param keepsUnicodeDefault whether a column without COLLATE gets the collation C.utf8
  */
 record ColumnConverter(
     Client client,
@@ -23,6 +25,7 @@ record ColumnConverter(
     DumpedViews views,
     DumpedSequences sequences,
     DumpedObjects objects,
+    BooleanSupplier keepsUnicodeDefault,
     DumpReport report) {
   private static final Pattern CAST_LITERAL =
       compilePattern(
@@ -31,7 +34,12 @@ record ColumnConverter(
   TableColumn convertColumn(String table, DumpedTable.Column column) throws SQLException {
     String label = table + "." + column.name();
     Optional<String> storedType = findStoredType(label, column.type());
-    String collation = column.collation();
+    String collation =
+        column.collation() == null
+                && keepsUnicodeDefault.getAsBoolean()
+                && hasDefaultCollation(column.type())
+            ? DumpedCollation.UNICODE_NAME
+            : column.collation();
     boolean isUnicode = TypeMapping.isUnicodeCollation(collation);
     if (storedType.isEmpty()) {
       convertToText(table, column, "the type " + column.type());
@@ -57,6 +65,12 @@ record ColumnConverter(
       }
     }
     return new TableColumn(column.name(), storedType.orElse("text"), constraints);
+  }
+
+  private boolean hasDefaultCollation(String type) throws SQLException {
+    return !type.replace("[]", "").equals("name")
+        && !objects.isCollatedDomain(type)
+        && isValid("NULL::%s COLLATE %s WHERE false".formatted(type, DumpedCollation.UNICODE_NAME));
   }
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */

@@ -135,7 +135,15 @@ public final class DumpImporter {
     this.options = options;
     objects = new DumpedObjects(client);
     views = new DumpedViews(namespaces, objects, policies);
-    converter = new ColumnConverter(client, textColumnNames, views, sequences, objects, report);
+    converter =
+        new ColumnConverter(
+            client,
+            textColumnNames,
+            views,
+            sequences,
+            objects,
+            () -> collation.isUnicode() && !options.acceptsByteOrderText,
+            report);
     this.path = path;
     this.client = client;
   }
@@ -227,7 +235,9 @@ public final class DumpImporter {
         && !collation.isKept()
         && tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
       System.out.println(
-          "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was. To have that checked, use pg_dump --create.");
+          collation.isUnicode()
+              ? "The text columns have the collation \"C.utf8\". Literals and the checks of domains have \"C\", whose letters are ASCII: write upper('ä' COLLATE \"C.utf8\")."
+              : "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was. To have that checked, use pg_dump --create.");
     }
     return !report.printWriteDifferences();
   }

@@ -8,12 +8,14 @@ import java.util.regex.Pattern;
 
 /** The default collation of the dumped database. Only {@code pg_dump --create} writes it. */
 final class DumpedCollation {
+  static final String UNICODE_NAME = "\"C.utf8\"";
 
   private static final Pattern LOCALE =
       Pattern.compile(
           " (?<option>LOCALE|LC_COLLATE|LC_CTYPE|ICU_LOCALE|BUILTIN_LOCALE) = '(?<name>[^']*+)'");
 
   private final List<String> locales = new ArrayList<>();
+  private boolean isUnicode;
 
   /** Records the locales if {@code sql} is CREATE DATABASE. */
   void collectStatement(String sql) {
@@ -28,6 +30,8 @@ final class DumpedCollation {
         String locale =
             option.group("name") + (option.group("option").equals("ICU_LOCALE") ? "-x-icu" : "");
         locales.add(locale);
+        isUnicode |=
+            TypeMapping.isUnicodeCollation(locale) && !option.group("option").equals("LC_COLLATE");
       }
     }
   }
@@ -36,9 +40,14 @@ final class DumpedCollation {
     return option.group("option").endsWith("_LOCALE");
   }
 
+  /** Returns whether the letters of the dumped database are those of C.utf8. */
+  boolean isUnicode() {
+    return isUnicode;
+  }
+
   /** Returns whether the dump shows that its text compares as it does in the cluster. */
   boolean isKept() {
-    return !locales.isEmpty() && listUnsupportedLocales().isEmpty();
+    return !locales.isEmpty() && !isUnicode && listUnsupportedLocales().isEmpty();
   }
 
   void refuseUnsupportedLocales(DumpReport report) {
@@ -50,10 +59,12 @@ final class DumpedCollation {
                         .formatted(locale)));
   }
 
-  /** They include C.utf8, which a column can have, but not literals and computed text. */
   private List<String> listUnsupportedLocales() {
     return locales.stream()
-        .filter(locale -> !TypeMapping.isSupportedCollation(locale))
+        .filter(
+            locale ->
+                !TypeMapping.isSupportedCollation(locale)
+                    && !TypeMapping.isUnicodeCollation(locale))
         .distinct()
         .toList();
   }

@@ -305,6 +305,16 @@ final class DumpedObjects {
         .map(Definition::restSql);
   }
 
+  /** Returns whether {@code type} is a domain with a COLLATE clause, or an array of one. */
+  boolean isCollatedDomain(String type) {
+    String prefix = "CREATE DOMAIN " + type.replace("[]", "") + " AS ";
+    return definitionsBySql.keySet().stream()
+        .anyMatch(
+            sql ->
+                sql.startsWith(prefix)
+                    && sql.lines().limit(1).anyMatch(line -> line.contains(" COLLATE ")));
+  }
+
   void printOmissions() {
     failures.forEach(
         (definition, reason) ->
