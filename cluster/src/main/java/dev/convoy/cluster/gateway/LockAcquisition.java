@@ -128,7 +128,7 @@ final class LockAcquisition {
 
   /** A deadlock probe that arrives meanwhile is kept until the next poll. */
   private void awaitPoll(List<LockRequest> blockers) {
-    CompletableFuture<?> poll = client.requestPoll(blockers);
+    CompletableFuture<?> poll = client.requestPoll(request.lock().relationId(), blockers);
     try {
       while (!Futures.awaitCompletion(poll, CHECK_INTERVAL)) {
         checkCancellationAndTimeout();

@@ -127,11 +127,11 @@ final class LockClient {
    * Returns a future that completes when the waiter for {@code blockers} may poll again: with a
    * permit, or once its last predecessor is released. The caller cancels it if it stops waiting.
    */
-  CompletableFuture<?> requestPoll(List<LockRequest> blockers) {
+  CompletableFuture<?> requestPoll(long relationId, List<LockRequest> blockers) {
     if (blockers.isEmpty() || blockers.getLast().lock().mode().isLocal()) {
-      return confirmationPolls.requestPermit(blockers.size());
+      return confirmationPolls.requestPermit(relationId, blockers.size());
     }
-    CompletableFuture<Void> permit = predecessorPolls.requestPermit(blockers.size());
+    CompletableFuture<Void> permit = predecessorPolls.requestPermit(relationId, blockers.size());
     CompletableFuture<?> poll =
         CompletableFuture.anyOf(permit, table.getReleaseFuture(blockers.getLast()));
     var _ = poll.whenComplete((_, _) -> permit.cancel(false));

@@ -2,19 +2,26 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.raft.Futures;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Limits the total rate of the polls of one node's lock waiters. Each poll reads a whole lock queue
- * and sends messages. Permits are granted in order of request. Thread-safe; no method blocks.
+ * and sends messages. The relations take turns, so that a long queue does not delay the waiters of
+ * another relation. Within a relation, permits are granted in order of request. Thread-safe; no
+ * method blocks.
  */
 final class LockPollQueue {
   private static final long MIN_INTERVAL_MILLIS = 4;
   private static final long MAX_INTERVAL_MILLIS = 30;
   private static final int BLOCKERS_PER_MILLISECOND = 150;
 
-  private final Queue<Request> requests = new ArrayDeque<>();
+  /** In the order of their turns. No queue is empty. */
+  private final SequencedMap<Long, Queue<Request>> requestsByRelationId = new LinkedHashMap<>();
+
   private boolean isTimerRunning;
 
   /** The next permit follows {@code intervalMillis} after this one. */
@@ -24,14 +31,16 @@ final class LockPollQueue {
    * Returns a future that completes when the caller may poll its {@code blockerCount} blockers.
    * Cancelling it uses no permit.
    */
-  synchronized CompletableFuture<Void> requestPermit(int blockerCount) {
+  synchronized CompletableFuture<Void> requestPermit(long relationId, int blockerCount) {
     CompletableFuture<Void> permit = new CompletableFuture<>();
-    requests.add(
-        new Request(
-            permit,
-            Math.min(
-                MAX_INTERVAL_MILLIS,
-                MIN_INTERVAL_MILLIS + blockerCount / BLOCKERS_PER_MILLISECOND)));
+    requestsByRelationId
+        .computeIfAbsent(relationId, _ -> new ArrayDeque<>())
+        .add(
+            new Request(
+                permit,
+                Math.min(
+                    MAX_INTERVAL_MILLIS,
+                    MIN_INTERVAL_MILLIS + blockerCount / BLOCKERS_PER_MILLISECOND)));
     if (!isTimerRunning) {
       grantNextPermit();
     }
@@ -40,8 +49,12 @@ final class LockPollQueue {
 
   private synchronized void grantNextPermit() {
     isTimerRunning = false;
-    while (!isTimerRunning && !requests.isEmpty()) {
-      Request request = requests.remove();
+    while (!isTimerRunning && !requestsByRelationId.isEmpty()) {
+      Map.Entry<Long, Queue<Request>> turn = requestsByRelationId.pollFirstEntry();
+      Request request = turn.getValue().remove();
+      if (!turn.getValue().isEmpty()) {
+        requestsByRelationId.putLast(turn.getKey(), turn.getValue());
+      }
       if (request.permit().complete(null)) {
         isTimerRunning = true;
         var _ = Futures.delay(request.intervalMillis()).thenRun(this::grantNextPermit);
