@@ -1,11 +1,14 @@
-# rename-7: a new role inherits a dropped role's privilege on a temporary table
+# rename-7: a new role inherited a dropped role's privilege on a temporary table
 
 Found by independent test, rename-7.
 
-**Symptom.** After another session has run `DROP OWNED`, `DROP ROLE` and `CREATE ROLE`, the new role can read the temporary table, in the session that owns it.
+**Symptom.** After another session had run `DROP OWNED`, `DROP ROLE` and `CREATE ROLE`, the new role could read the temporary table, in the session that owns it. It also inherited the ownership of such tables.
 
-**Cause.** As read by the tester: `PrivilegeWriter.dropOwned` revokes only in its own session's temporary schema, and the lists are keyed by role name.
+**Cause.** Access control lists name their roles. `DROP OWNED` revoked only in its own session's temporary schema, and `DROP ROLE` and `CREATE ROLE` in none.
 
-**Open.** No fix was attempted.
+**Fix.** `DROP OWNED` revokes in all temporary schemas. `CREATE ROLE` removes its name from their lists, as it did from those of permanent objects.
+`DROP ROLE` still ignores temporary tables: they are dropped some time after their session ends, so PostgreSQL's 2BP01 would be spurious.
 
-**Test.** None yet.
+**Test.** `revokesThePrivilegesOnTheTemporaryTablesOfOtherSessions` and `givesANewRoleNoTemporaryTableOfADroppedOne` of `SessionPrivilegeTest`. Both failed without the fix.
+
+**Cost.** Both statements read the list of each temporary relation. Not measured.

@@ -256,6 +256,38 @@ final class SessionPrivilegeTest {
         "CREATE TEMPORARY TABLE tours (id integer); CREATE INDEX tours_id ON tours (id)");
   }
 
+  /** rename-7: access control lists name their roles. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP OWNED BY load_reader",
+        "DROP ROLE load_reader; CREATE ROLE load_reader",
+        "DROP OWNED BY load_reader; DROP ROLE load_reader; CREATE ROLE load_reader"
+      })
+  void revokesThePrivilegesOnTheTemporaryTablesOfOtherSessions(String sql) throws SQLException {
+    administrator.execute(
+        """
+        DROP ROLE IF EXISTS load_reader; CREATE ROLE load_reader;
+        CREATE TEMPORARY TABLE loads (id integer); INSERT INTO loads VALUES (1);
+        GRANT SELECT ON loads TO load_reader""");
+    try (SqlClient other = cluster.connectAs(1, "convoy")) {
+      other.execute(sql);
+    }
+    assertThat(administrator.queryValue("TABLE loads")).isEqualTo("1");
+    administrator.execute("SET ROLE load_reader");
+    administrator.assertFails(DENIED, "TABLE loads");
+  }
+
+  @Test
+  void givesANewRoleNoTemporaryTableOfADroppedOne() throws SQLException {
+    administrator.execute("CREATE ROLE load_owner");
+    administrator.execute(
+        "SET ROLE load_owner; CREATE TEMPORARY TABLE loads (id integer); RESET ROLE");
+    administrator.execute("DROP ROLE load_owner; CREATE ROLE load_owner");
+    administrator.execute("SET ROLE load_owner");
+    administrator.assertFails(DENIED, "TABLE loads");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"DISCARD TEMP", "DISCARD ALL", "session end"})
   @Timeout(30)

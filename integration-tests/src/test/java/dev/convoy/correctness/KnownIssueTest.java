@@ -2,7 +2,6 @@ package dev.convoy.correctness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -55,20 +53,6 @@ final class KnownIssueTest {
         assertThat(record.findFailure(connection)).as("the set-up of %s", file).isEmpty();
       }
       assertThat(records.getLast().findFailure(connection)).as(UNEXPECTED_PASS, file).isPresent();
-    }
-  }
-
-  @Test
-  void dropsThePrivilegesOnTheTemporaryTablesOfOtherSessions() throws Exception {
-    try (SqlClient owner = new SqlClient(cluster.connect(1));
-        SqlClient other = new SqlClient(cluster.connect(1))) {
-      owner.execute("CREATE ROLE known_reader; CREATE TEMP TABLE known_loads (id integer)");
-      owner.execute("GRANT SELECT ON known_loads TO known_reader");
-      other.execute("DROP OWNED BY known_reader");
-      other.execute("DROP ROLE known_reader");
-      other.execute("CREATE ROLE known_reader");
-      owner.execute("SET ROLE known_reader");
-      KnownIssues.expectFailure("rename-7", () -> owner.assertFails("42501", "TABLE known_loads"));
     }
   }
 

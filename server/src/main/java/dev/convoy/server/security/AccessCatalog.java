@@ -11,6 +11,7 @@ import dev.convoy.cluster.schema.CatalogKey;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
@@ -119,6 +120,16 @@ public record AccessCatalog(CatalogContents contents) {
     return Stream.concat(
             listObjects(catalog).stream(),
             catalog.listMembers(temporarySchema).stream().map(Securable::of))
+        .toList();
+  }
+
+  /** As {@link #listObjects(Catalog)}, followed by the temporary relations of all sessions. */
+  public List<Securable> listAllObjects(Catalog catalog) {
+    return Stream.concat(
+            listObjects(catalog).stream(),
+            contents.getMap(CatalogMap.RELATIONS).values().stream()
+                .filter(relation -> TemporarySchema.isTemporary(relation.schema()))
+                .map(Securable::of))
         .toList();
   }
 

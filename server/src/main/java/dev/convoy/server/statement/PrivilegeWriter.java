@@ -187,7 +187,7 @@ record PrivilegeWriter(
       String roleName = getOwnRoleName(role);
       new PolicyRoles(context, store).removeRole(roleName);
       AccessCatalog catalog = store.readCatalog();
-      for (Securable object : catalog.listObjects(store.readRelations(), temporarySchema)) {
+      for (Securable object : catalog.listAllObjects(store.readRelations())) {
         if (object.isFutureRelationsOf(roleName)) {
           store.putList(object, object.createDefaultList());
         } else if (catalog.getList(object).listGranteeNames().contains(roleName)) {

@@ -35,8 +35,8 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists or is reserved");
     }
-    // A converted catalog may still refer to a dropped role of this name.
-    removeReferences(name);
+    // A converted catalog or a temporary relation may still refer to a dropped role of this name.
+    removeReferences(name, store.readCatalog().listAllObjects(store.readRelations()));
     store.putRole(
         applyOptions(
             Role.create(name, context.node().cluster().allocateUniqueId()), create.options()));
@@ -101,8 +101,10 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       if (names.isCurrentUser(name)) {
         throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
       }
-      checkNoDependentObject(name);
-      removeReferences(name);
+      // Temporary relations are exempt, since they are dropped some time after their session ends.
+      List<Securable> objects = store.readCatalog().listObjects(store.readRelations());
+      checkNoDependentObject(name, objects);
+      removeReferences(name, objects);
       store.removeRole(name);
     }
   }
@@ -203,7 +205,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
     }
   }
 
-  private void checkNoDependentObject(String name) {
+  private void checkNoDependentObject(String name, List<Securable> candidates) {
     var tables = new PolicyRoles(context, store).listTables(name);
     if (!tables.isEmpty()) {
       throw new SqlException(
@@ -211,7 +213,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
           "role \"%s\" cannot be dropped because a policy of table %s names it; use DROP OWNED first"
               .formatted(name, tables.getFirst().name()));
     }
-    List<Securable> objects = listDependentObjects(store.readCatalog(), name);
+    List<Securable> objects = listDependentObjects(store.readCatalog(), name, candidates);
     if (!objects.isEmpty()) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -220,8 +222,9 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
     }
   }
 
-  private List<Securable> listDependentObjects(AccessCatalog catalog, String name) {
-    return catalog.listObjects(store.readRelations()).stream()
+  private static List<Securable> listDependentObjects(
+      AccessCatalog catalog, String name, List<Securable> candidates) {
+    return candidates.stream()
         .filter(object -> !object.isFutureRelationsOf(name))
         .filter(
             object -> {
@@ -232,16 +235,16 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
   }
 
   /**
-   * Removes the members and the privileges of the role {@code name}, and leaves its objects without
-   * an owner.
+   * Removes the members of the role {@code name} and its privileges on {@code candidates}, and
+   * leaves those that it owns without an owner.
    */
-  private void removeReferences(String name) {
+  private void removeReferences(String name, List<Securable> candidates) {
     AccessCatalog catalog = store.readCatalog();
     catalog.listRoles().stream()
         .filter(role -> role.groupNames().contains(name))
         .forEach(
             role -> store.putRole(role.withChanges(builder -> builder.groupNames.remove(name))));
-    for (Securable object : listDependentObjects(catalog, name)) {
+    for (Securable object : listDependentObjects(catalog, name, candidates)) {
       AccessControlList list = catalog.getList(object).withoutGrantee(name);
       store.putList(
           object,
