@@ -1,11 +1,16 @@
-# rename-6: a rollback undoes `setval` in three cases where PostgreSQL keeps it
+# rename-6: a rollback undid `setval` in three cases where PostgreSQL keeps it
 
-Found by independent test, rename-6.
+Found by independent test, rename-6. A regression of the fix of journey-1.
 
-**Symptom.** `nextval` repeats values after an `OWNED BY` of the current owner, after a rollback to a savepoint that follows the `ALTER SEQUENCE`, and after a rename that follows a rolled-back `ALTER SEQUENCE`.
+**Symptom.** `nextval` repeated values after an `OWNED BY` of the current owner, after a rollback to a savepoint that follows the `ALTER SEQUENCE`, and after a rename that follows a rolled-back `ALTER SEQUENCE`.
 
-**Cause.** As read by the tester: the fix of journey-1 records each alteration regardless of savepoints, and forks the counter at `setval` and not at the `ALTER`.
+**Cause.** The transaction recorded its alterations regardless of savepoints, and the fork of the counter belonged to the `setval` and not to the `ALTER`.
 
-**Open.** No fix was attempted. Undoing the fix of journey-1 would make a more common case repeat committed values.
+**Fix.** `SequenceAlterations` lists the statements that have set an option, and a savepoint stores their count. A fork belongs to the last of them, and is repeated after a rollback that retains it.
+The statement's options, and no longer a comparison of definitions, decide whether it counts.
 
-**Test.** `known-issues/rename-6_setval_after_savepoint.slt`.
+Copying the counter at the `ALTER`, as PostgreSQL does, was rejected again: a rollback would repeat the values of `nextval`.
+
+**Test.** `setval_order.slt`, which failed without the fix.
+
+**Cost.** Not measured.

@@ -10,4 +10,4 @@ Found by independent test, journey-1.
 
 **Test.** `LostLockTest.endsSetvalAfterAlterSequenceWithItsTransaction`.
 
-**Cost.** A rollback also undoes `setval` after an `OWNED BY` that names the current owner. PostgreSQL keeps it there, and after a rollback to a savepoint that follows the `ALTER`.
+**Cost.** The fix caused [rename-6](rollback_undoes_setval_rename-6.md).

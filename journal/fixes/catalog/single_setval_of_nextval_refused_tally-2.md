@@ -8,6 +8,6 @@ Found by independent test, tally-2. A regression of the fix of optimizer-3.
 
 **Fix.** `SequenceRequests` refuses at run time, once a statement has repeated each of the two functions without the other between them. That also covers a computed name, which gave wrong values (optimizer-3b).
 
-**Test.** `SequenceRoundTripTest.refusesNextvalBesideSetvalOnlyForSeveralRows`. The tester's script, which failed before, passes; the test was not run without the fix.
+**Test.** `SequenceRoundTripTest.callsNextvalAndSetvalRowByRow`. The tester's script, which failed before, passes; the test was not run without the fix.
 
-**Cost.** A refused statement has already made some of its calls. One row with two adjacent calls of each function is refused too.
+**Cost.** A refused statement has already made some of its calls. Since [closing-3](../catalog/setval_between_calls_of_nextval_closing-3.md), most such statements run row by row instead.

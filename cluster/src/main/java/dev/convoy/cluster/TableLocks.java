@@ -56,12 +56,6 @@ public interface TableLocks {
    */
   void requireHeldLocks();
 
-  /**
-   * Returns whether this transaction has locked {@code sequence} exclusively, which still has its
-   * committed counter.
-   */
-  boolean sharesCommittedCounter(RelationDescriptor.Sequence sequence);
-
   /** Releases a lock that the current statement has acquired and has not used. */
   void releaseLock(RelationLock lock);
 

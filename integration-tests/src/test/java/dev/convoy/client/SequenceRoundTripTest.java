@@ -99,22 +99,32 @@ final class SequenceRoundTripTest {
                 "SELECT nextval('bin_ids') - max(value) FROM (SELECT setval('bin_ids', id) AS value FROM generate_series(1, 100) id) calls"))
         .isEqualTo("1");
     assertThat(client.queryValue("SELECT nextval('bin_ids')")).isEqualTo("102");
-    // A batch of rows would make all calls of nextval before the first setval.
-    client.assertFails("0A000", "SELECT setval('bin_ids', nextval('bin_ids') + 1) FROM crates");
+    client.execute("SELECT setval('bin_ids', nextval('bin_ids') + 1) FROM crates");
+    assertThat(
+            client.queryValue(
+                "SELECT round_trip_count < least(200, round_trip_bound) FROM convoy.last_query"))
+        .isEqualTo("t");
     assertThat(client.queryValue("SELECT setval('bin_ids', nextval('bin_ids') + 1)"))
-        .isEqualTo("106");
+        .isEqualTo("2104");
   }
 
   @Test
-  void refusesNextvalBesideSetvalOnlyForSeveralRows() throws SQLException {
+  void callsNextvalAndSetvalRowByRow() throws SQLException {
     client.execute("CREATE SEQUENCE box_ids");
     assertThat(
             client.queryValue(
                 "SELECT setval('box_ids', nextval('box_ids') + id) FROM crates WHERE id = 99"))
         .isEqualTo("100");
     String name = "left('box_ids', id + 7)";
-    client.assertFails("0A000", "SELECT setval(%s, nextval(%1$s) + 1) FROM crates".formatted(name));
-    client.assertFails("0A000", "SELECT setval(%s, id), nextval(%1$s) FROM crates".formatted(name));
+    assertThat(
+            client.queryValue(
+                "SELECT max(setval(%s, nextval(%1$s) + 1)) FROM crates".formatted(name)))
+        .isEqualTo("2100");
+    assertThat(
+            client.queryValue(
+                "SELECT sum(nextval - setval) FROM (SELECT setval(%s, id), nextval(%1$s) FROM crates) calls"
+                    .formatted(name)))
+        .isEqualTo("1000");
   }
 
   @Test

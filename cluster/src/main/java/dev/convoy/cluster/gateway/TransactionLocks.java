@@ -239,14 +239,6 @@ final class TransactionLocks implements TableLocks {
   }
 
   @Override
-  public boolean sharesCommittedCounter(RelationDescriptor.Sequence sequence) {
-    return holdsLock(new RelationLock(sequence.relationId(), LockMode.ACCESS_EXCLUSIVE))
-        && context.getCommittedSchema().findRelation(sequence.relationId()).orElse(null)
-            instanceof RelationDescriptor.Sequence committed
-        && committed.options().restartId() == sequence.options().restartId();
-  }
-
-  @Override
   public void requireHeldLocks() {
     if (getLockCount() == 0) {
       return;

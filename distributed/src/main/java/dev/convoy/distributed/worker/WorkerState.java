@@ -16,6 +16,7 @@ import dev.convoy.execution.join.HashJoinOperator;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.ExpandOperator;
 import dev.convoy.execution.operator.MapOperator;
+import dev.convoy.execution.operator.SingleRowOperator;
 import dev.convoy.execution.operator.Spool;
 import dev.convoy.execution.operator.ValuesOperator;
 import dev.convoy.execution.range.CollapseOperator;
@@ -55,6 +56,7 @@ import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.SpoolScan;
@@ -220,7 +222,7 @@ final class WorkerState {
           case Scan scan -> scans.createScan(scan, context);
           case Values runs when summarizedNodes.containsKey(runs) ->
               scans.createRunScan(requireNonNull(summarizedNodes.get(runs)), context);
-          case Values values -> ValuesOperator.create(values, evaluation);
+          case Values values -> ValuesOperator.create(values, needsSingleRows(values), evaluation);
           case Filter filter -> createFilter(filter, filter.getOutputColumns(), context);
           case Project project -> createProjection(project, context);
           case Aggregate aggregate -> createAggregate(aggregate, context);
@@ -296,7 +298,8 @@ final class WorkerState {
                                   union.inputColumns().get(i)))
                       .toList());
           case Expand expand ->
-              new ExpandOperator(expand, createOperator(expand.input(), context), evaluation);
+              new ExpandOperator(
+                  expand, splitInput(expand, createOperator(expand.input(), context)), evaluation);
           case RecursiveUnion union -> new Recursion(union, this, node.spoolDefinitions(), context);
           case WorkTableScan scan ->
               throw new IllegalArgumentException(
@@ -412,7 +415,7 @@ final class WorkerState {
                 context)
             : createOperator(filter.input(), context);
     return MapOperator.createFilter(
-        input,
+        splitInput(filter, input),
         filter.getOutputColumns(),
         filter.predicate(),
         columns,
@@ -422,7 +425,7 @@ final class WorkerState {
   private BatchSource createProjection(Project project, OperatorContext context) {
     if (!(project.input() instanceof Filter filter)) {
       return MapOperator.createProjection(
-          createOperator(project.input(), context),
+          splitInput(project, createOperator(project.input(), context)),
           project.input().getOutputColumns(),
           project.assignments(),
           context.getEvaluationContext());
@@ -434,10 +437,19 @@ final class WorkerState {
         .forEach(assignment -> Expressions.collectColumns(assignment.expression(), used));
     List<Column> layout = List.copyOf(used);
     return MapOperator.createProjection(
-        monitorOperator(filter, createFilter(filter, layout, context), context),
+        splitInput(
+            project, monitorOperator(filter, createFilter(filter, layout, context), context)),
         layout,
         project.assignments(),
         context.getEvaluationContext());
+  }
+
+  private BatchSource splitInput(PlanNode reader, BatchSource input) {
+    return needsSingleRows(reader) ? new SingleRowOperator(input) : input;
+  }
+
+  private boolean needsSingleRows(PlanNode plan) {
+    return SequencePipeline.needsSingleRows(node.program().root(), plan);
   }
 
   private BatchSource createSpoolScan(SpoolScan scan, OperatorContext context) {

@@ -22,16 +22,24 @@ public final class ValuesOperator implements BatchSource {
   private final List<SqlType> types;
   private final Iterator<List<Expression>> rows;
   private final EvaluationContext context;
+  private final boolean hasSingleRows;
   private BatchSource evaluatedRows = BatchSource.of(List.of());
 
-  private ValuesOperator(Values values, EvaluationContext context) {
+  private ValuesOperator(Values values, boolean hasSingleRows, EvaluationContext context) {
+    this.hasSingleRows = hasSingleRows;
     types = ColumnLayout.getTypes(values.columns());
     rows = values.rows().iterator();
     this.context = context;
   }
 
   public static BatchSource create(Values values, EvaluationContext context) {
-    return new ValuesOperator(values, context);
+    return create(values, false, context);
+  }
+
+  /** With {@code hasSingleRows}, a row is evaluated only after the previous one has been read. */
+  public static BatchSource create(
+      Values values, boolean hasSingleRows, EvaluationContext context) {
+    return new ValuesOperator(values, hasSingleRows, context);
   }
 
   @Override
@@ -57,6 +65,9 @@ public final class ValuesOperator implements BatchSource {
         byteCount += BoxedValues.estimateFlatBytes(boxed.getLast());
       }
       builder.appendValues(boxed);
+      if (hasSingleRows) {
+        break;
+      }
     }
     return builder.toBatch();
   }

@@ -9,6 +9,7 @@ import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
@@ -280,6 +281,9 @@ final class DataStatementRunner {
           new ObjectWriter(context).createObject(create.object());
       case BoundStatement.CreateSequence create ->
           new SequenceWriter(context).createSequence(create.sequence());
+      case BoundStatement.Replace(RelationDescriptor.Sequence sequence, _)
+          when statement instanceof Statement.AlterSequence alter ->
+          new SequenceWriter(context).alterSequence(sequence, alter.options());
       case BoundStatement.ObjectChange change -> new ObjectWriter(context).changeObject(change);
       case BoundStatement.Truncate truncate -> new SchemaWriter(context).truncateTables(truncate);
       case BoundStatement.AlterTable alter ->

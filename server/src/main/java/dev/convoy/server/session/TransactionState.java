@@ -29,6 +29,7 @@ final class TransactionState {
       Settings sessionSettings,
       long lastPortalNumber,
       TemporaryTables.State temporaryState,
+      int sequenceAlterationCount,
       long byteCount) {}
 
   private static final int ENTRY_BYTES = 96;
@@ -361,6 +362,7 @@ final class TransactionState {
             sessionSettings,
             objects.getLastPortalNumber(),
             temporaryTables.getState(),
+            sequences.getAlterationCount(),
             byteCount));
   }
 
@@ -402,6 +404,7 @@ final class TransactionState {
     objects.closePortalsAfter(savepoint.lastPortalNumber());
     getTransaction().rollbackToSavepoint(savepoint.writes());
     getTransaction().releaseLocksAfter(savepoint.writes());
+    sequences.rollBackAlterations(getTransaction(), savepoint.sequenceAlterationCount());
     temporaryTables.setState(savepoint.temporaryState());
     settings = savepoint.settings().withCustomNamesOf(settings);
     sessionSettings = savepoint.sessionSettings();

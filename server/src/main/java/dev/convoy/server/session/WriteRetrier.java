@@ -61,6 +61,7 @@ final class WriteRetrier {
             : null;
 
     TemporaryTables.State temporaryState = transactions.getTemporaryTables().getState();
+    int alterationCount = transactions.getSequences().getAlterationCount();
 
     trace.setRetryable(canRetry);
     long lockWaitNanos = 0;
@@ -111,6 +112,7 @@ final class WriteRetrier {
           context.transaction().releaseLocksAfter(savepoint);
         }
         transactions.getTemporaryTables().setState(temporaryState);
+        transactions.getSequences().rollBackAlterations(context.transaction(), alterationCount);
       }
       LockSupport.parkNanos(
           TimeUnit.MICROSECONDS.toNanos(

@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.plan.node.Values;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.time.EvaluationContext;
@@ -67,7 +68,12 @@ public final class LiteralPlans {
                       .selectColumns(ordinals)),
           () -> {});
     }
-    BatchSource source = context.callInSlices(() -> openOperators(plan, context.evaluation()));
+    boolean hasSingleRows = SequencePipeline.isPipeline(plan);
+    if (hasSingleRows) {
+      context.sequences().markRowOrder();
+    }
+    BatchSource source =
+        context.callInSlices(() -> openOperators(plan, hasSingleRows, context.evaluation()));
     return new BatchSource() {
       @Override
       public @Nullable Batch readBatch() {
@@ -81,7 +87,8 @@ public final class LiteralPlans {
     };
   }
 
-  private static BatchSource openOperators(PlanNode plan, EvaluationContext context) {
+  private static BatchSource openOperators(
+      PlanNode plan, boolean hasSingleRows, EvaluationContext context) {
     if (plan instanceof Project project) {
       List<CompiledExpression> expressions =
           project.assignments().stream()
@@ -91,7 +98,7 @@ public final class LiteralPlans {
                           assignment.expression(), project.input().getOutputColumns(), context))
               .toList();
       return new MapOperator(
-          openOperators(project.input(), context),
+          openOperators(project.input(), hasSingleRows, context),
           batch ->
               new Batch(
                   batch.getRowCount(),
@@ -99,6 +106,6 @@ public final class LiteralPlans {
                       .map(expression -> expression.evaluate(batch))
                       .toArray(Vector[]::new)));
     }
-    return ValuesOperator.create((Values) plan, context);
+    return ValuesOperator.create((Values) plan, hasSingleRows, context);
   }
 }

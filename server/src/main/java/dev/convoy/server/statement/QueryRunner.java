@@ -15,6 +15,7 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.local.ResidentRows;
@@ -310,6 +311,9 @@ public final class QueryRunner {
   private QueryRows openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
     OwnWriteBarrier.awaitWrites(context, plan.getCurrent().plan());
+    if (SequencePipeline.isPipeline(plan.getCurrent().plan().root())) {
+      context.sequences().markRowOrder();
+    }
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
     // A result that workers of an earlier release have computed must not outlast the upgrade.
     boolean isCacheEnabled =

@@ -43,6 +43,7 @@ final class SequenceRequests {
 
   private final StatementContext context;
   private final Map<Sequence, Usage> usages = new LinkedHashMap<>();
+  private boolean hasRowOrder;
 
   private enum CallKind {
     NEXTVAL,
@@ -67,6 +68,11 @@ final class SequenceRequests {
 
   SequenceRequests(StatementContext context) {
     this.context = context;
+  }
+
+  /** Call if the statement makes all calls for one row before those for the next. */
+  void markRowOrder() {
+    hasRowOrder = true;
   }
 
   long allocateValue(Sequence sequence) {
@@ -149,7 +155,8 @@ final class SequenceRequests {
 
   /**
    * PostgreSQL alternates the calls of two expressions row by row, whereas a batch makes all calls
-   * of one first. Raises 0A000 once both kinds of call have been repeated without the other.
+   * of one first. Unless {@link #markRowOrder} was called, raises 0A000 once both kinds of call
+   * have been repeated without the other.
    */
   private Usage recordCall(Sequence sequence, CallKind kind) {
     Usage usage = getUsage(sequence);
@@ -157,7 +164,7 @@ final class SequenceRequests {
       usage.repeatedKinds.add(kind);
     }
     usage.lastKind = kind;
-    if (usage.repeatedKinds.size() > 1) {
+    if (usage.repeatedKinds.size() > 1 && !hasRowOrder) {
       throw SqlException.createUnsupported(
           "calling both nextval and setval of sequence \""
               + sequence.name()

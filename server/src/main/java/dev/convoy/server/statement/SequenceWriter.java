@@ -6,6 +6,7 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.parser.syntax.SequenceOption;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor.Sequence;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -40,7 +41,15 @@ public record SequenceWriter(StatementContext context) {
                     .transaction()
                     .changeSchema(
                         new SchemaChange.DropObject(sequence.relationId(), sequence.name())));
-    changes.altered().forEach(this::replaceSequence);
+    for (Sequence altered : changes.altered()) {
+      Sequence previous = getPrevious(altered);
+      // As in PostgreSQL, SET GENERATED alone does not make setval transactional.
+      if (altered.identity() == previous.identity()
+          || !altered.options().equals(previous.options())) {
+        context.sequences().recordAlteration(previous);
+      }
+      replaceSequence(altered);
+    }
     if (changes.createdByColumnName().isEmpty() && SequenceReferences.listCalls(table).isEmpty()) {
       return;
     }
@@ -66,6 +75,19 @@ public record SequenceWriter(StatementContext context) {
         .forEach(context.transaction()::addPrecondition);
   }
 
+  public StatementResult alterSequence(Sequence sequence, List<SequenceOption> options) {
+    // As in PostgreSQL, OWNED BY alone does not make setval transactional.
+    if (!options.stream().allMatch(SequenceOption.OwnedBy.class::isInstance)) {
+      context.sequences().recordAlteration(getPrevious(sequence));
+    }
+    replaceSequence(sequence);
+    return new StatementResult.Command("ALTER SEQUENCE");
+  }
+
+  private Sequence getPrevious(Sequence sequence) {
+    return (Sequence) context.getCatalog().findRelation(sequence.relationId()).orElseThrow();
+  }
+
   void replaceSequence(Sequence sequence) {
     var _ =
         new ObjectWriter(context)
@@ -81,15 +103,9 @@ public record SequenceWriter(StatementContext context) {
     Runnable cancellationCheck = context.session().getCanceller()::checkCancellation;
     SequencePosition position = counters.readPosition(sequence, cancellationCheck);
     sequence.options().checkValue("RESTART", position.lastValue());
-    Sequence previous =
-        (Sequence) context.getCatalog().findRelation(sequence.relationId()).orElseThrow();
-    boolean changesOwner = !Objects.equals(sequence.ownerColumn(), previous.ownerColumn());
-    if (changesOwner) {
+    Sequence previous = getPrevious(sequence);
+    if (!Objects.equals(sequence.ownerColumn(), previous.ownerColumn())) {
       requireOwnerColumn(sequence, getOwnerName(sequence));
-    }
-    // As in PostgreSQL, OWNED BY alone does not make setval transactional.
-    if (!changesOwner || !sequence.options().equals(previous.options())) {
-      context.sequences().recordAlteration(sequence);
     }
     if (!sequence.options().canRewind(previous.options())) {
       return sequence;

@@ -1,6 +1,7 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.TableLocks;
+import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.SequencePosition;
@@ -9,6 +10,7 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor.Sequence;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.SequenceOptions;
+import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.server.activity.SequenceFunctions;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
@@ -21,11 +23,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +44,7 @@ public final class SessionSequences implements SequenceFunctions {
   /** The results of {@link #forkCounter} by relation id, which the statement's catalog lacks. */
   private final Map<Long, Sequence> forkedSequences = new HashMap<>();
 
-  /** The relation ids of the sequences whose options the transaction has set, to any value. */
-  private final Set<Long> alteredIds = new HashSet<>();
+  private final SequenceAlterations alterations = new SequenceAlterations();
 
   private @Nullable StatementContext statementContext;
   private @Nullable SequenceRequests requests;
@@ -137,7 +136,7 @@ public final class SessionSequences implements SequenceFunctions {
 
   /** Releases the catalog of the last statement. */
   public synchronized void endTransaction() {
-    alteredIds.clear();
+    alterations.retainAlterations(0);
     finishStatement(false);
     finishFailure = null;
     requests = null;
@@ -149,8 +148,24 @@ public final class SessionSequences implements SequenceFunctions {
     valuesByRelationId.clear();
   }
 
-  synchronized void recordAlteration(Sequence sequence) {
-    alteredIds.add(sequence.relationId());
+  /** {@code previous} is the definition before a statement that sets options. */
+  synchronized void recordAlteration(Sequence previous) {
+    alterations.addAlteration(previous);
+  }
+
+  public synchronized int getAlterationCount() {
+    return alterations.getCount();
+  }
+
+  /** Call after a rollback of {@code transaction} to a savepoint with {@code alterationCount}. */
+  public synchronized void rollBackAlterations(Transaction transaction, int alterationCount) {
+    alterations.retainAlterations(alterationCount);
+    alterations.restoreForks(transaction);
+  }
+
+  /** Call if the statement's plan is a {@link SequencePipeline}. */
+  synchronized void markRowOrder() {
+    getRequests().markRowOrder();
   }
 
   /** The snapshot of a statement lacks the sequences that it creates. */
@@ -289,13 +304,13 @@ public final class SessionSequences implements SequenceFunctions {
                   position.lastValue(), sequence.name(), options.minValue(), options.maxValue()));
     }
     discardReturnedValues();
-    TableLocks locks = getContext().transaction().getLocks();
-    getRequests()
-        .setPosition(
-            alteredIds.contains(sequence.relationId()) && locks.sharesCommittedCounter(sequence)
-                ? forkCounter(sequence)
-                : sequence,
-            position);
+    if (alterations.needsFork(sequence)) {
+      Sequence forked = forkCounter(sequence);
+      getRequests().setPosition(forked, position);
+      alterations.addFork(forked);
+    } else {
+      getRequests().setPosition(sequence, position);
+    }
     if (position.isCalled()) {
       valuesByRelationId.put(sequence.relationId(), position.lastValue());
     }

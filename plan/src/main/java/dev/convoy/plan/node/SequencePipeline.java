@@ -1,0 +1,74 @@
+package dev.convoy.plan.node;
+
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.function.NodeActions;
+import java.util.List;
+
+/**
+ * Recognizes a plan that calls setval beside another nextval or setval, all in one chain of
+ * operators that pass on each row at once. If those with calls take one row at a time, the calls
+ * have the order that they have in PostgreSQL.
+ */
+public final class SequencePipeline {
+  private SequencePipeline() {}
+
+  /** Returns whether {@code node}, which is part of {@code root}, must take one row at a time. */
+  public static boolean needsSingleRows(PlanNode root, PlanNode node) {
+    return NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::usesSequence)
+        && isPipeline(root);
+  }
+
+  public static boolean isPipeline(PlanNode root) {
+    if (!setsSequence(root)) {
+      return false;
+    }
+    int callCount = countCalls(root);
+    return callCount > 1 && hasChain(root, callCount);
+  }
+
+  private static boolean setsSequence(PlanNode node) {
+    return NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::setsSequence)
+        || node.getInputs().stream().anyMatch(SequencePipeline::setsSequence);
+  }
+
+  private static boolean hasChain(PlanNode node, int callCount) {
+    return countOwnCalls(node) > 0
+        ? countChainCalls(node) == callCount
+        : node.getInputs().stream().anyMatch(input -> hasChain(input, callCount));
+  }
+
+  private static int countChainCalls(PlanNode node) {
+    return switch (node) {
+      case Values _ -> countOwnCalls(node);
+      case Project _, Filter _, Expand _ ->
+          countOwnCalls(node) + countChainCalls(node.getInputs().getFirst());
+      default -> 0;
+    };
+  }
+
+  private static int countCalls(PlanNode node) {
+    return countOwnCalls(node)
+        + node.getInputs().stream().mapToInt(SequencePipeline::countCalls).sum();
+  }
+
+  private static int countOwnCalls(PlanNode node) {
+    return countChanges(NodeExpressions.getExpressions(node));
+  }
+
+  private static int countChanges(List<Expression> expressions) {
+    int count = 0;
+    for (Expression expression : expressions) {
+      if (expression instanceof Call call
+          && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME)
+          && call.arguments().get(1) instanceof Constant(_, String name)
+          && (name.equals("nextval") || name.equals("setval"))) {
+        count++;
+      }
+      count += countChanges(expression.getOperands());
+    }
+    return count;
+  }
+}
