@@ -53,18 +53,6 @@ final class KnownTransferIssueTest {
   }
 
   @Test
-  void restoresACallThatALaterOverloadMakesAmbiguous() throws Exception {
-    CommandResult result =
-        restoreBackupOf(
-            """
-            CREATE SCHEMA tariff; CREATE FUNCTION tariff.get_fee(integer) RETURNS integer RETURN 1;
-            CREATE VIEW fees AS SELECT tariff.get_fee(1);
-            CREATE FUNCTION tariff.get_fee(integer, integer DEFAULT 0) RETURNS integer RETURN 2""");
-    assertThat(result.exitStatus()).as(result.output()).isNotEqualTo(1);
-    KnownIssues.expectFailure("N41", () -> assertThat(result.exitStatus()).isZero());
-  }
-
-  @Test
   void keepsTheNameOfAKeyThatALaterTableHasTaken() throws Exception {
     var _ =
         restoreBackupOf(

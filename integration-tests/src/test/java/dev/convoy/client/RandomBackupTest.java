@@ -192,12 +192,6 @@ class RandomBackupTest {
     Random random = new Random(seed);
     List<String> statements = new RandomDatabase(random, writer).createObjects();
     String description = "seed " + seed + ":\n" + String.join(";\n", statements);
-    // A backup continues after the values that a node has cached.
-    for (String sequence : DatabaseProbe.listRelations(writer, "S")) {
-      writer.execute(
-          "SELECT setval(%s, last_value, is_called) FROM %s"
-              .formatted(SchemaFormatter.quoteLiteral(sequence), sequence));
-    }
     String targetSetting =
         RandomDatabase.SETTINGS.get(random.nextInt(RandomDatabase.SETTINGS.size()));
     reader.execute(
@@ -212,6 +206,12 @@ class RandomBackupTest {
             locationOption,
             "--part-rows=" + (2 + random.nextInt(9)));
     assertThat(backup.exitStatus()).as("%s%s", backup.output(), description).isZero();
+    // The restored sequences continue after the values that the source's node has cached.
+    for (String sequence : DatabaseProbe.listRelations(writer, "S")) {
+      writer.execute(
+          "SELECT setval(%s, last_value, is_called) FROM %s"
+              .formatted(SchemaFormatter.quoteLiteral(sequence), sequence));
+    }
     CommandResult restore =
         runCommandInZone(
             ZONES.get(random.nextInt(ZONES.size())),

@@ -2,6 +2,7 @@ package dev.convoy.client;
 
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.testing.CommandResult;
@@ -55,6 +56,87 @@ final class RestoredMeaningTest {
       assertThat(restored.queryValue("SELECT west.get_fee()")).isEqualTo("1");
       restored.execute("SET search_path = west");
       assertThat(restored.queryValue("SELECT west.get_fee()")).isEqualTo("2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--directory", "--repository"})
+  void keepsTheOverloadOfEachStoredCall(String kind) throws SQLException {
+    try (SqlClient original = connectToEmpty(source);
+        SqlClient restored = connectToEmpty(target)) {
+      original.execute(
+          """
+          CREATE SCHEMA tariff; SET search_path = tariff; CREATE DOMAIN "port's" AS varchar(3);
+          CREATE FUNCTION get_fee("port's") RETURNS integer RETURN length($1) - 2;
+          CREATE FUNCTION get_fee(weight integer, step integer DEFAULT 2) RETURNS integer RETURN step;
+          CREATE FUNCTION list_fees("port's"[]) RETURNS SETOF integer LANGUAGE sql AS 'SELECT 3';
+          CREATE FUNCTION get_total(fee integer DEFAULT get_fee('HAM')) RETURNS integer RETURN fee + get_fee(weight => 1);
+          CREATE TABLE calls (port text CHECK (get_fee(port) = 1), fee integer DEFAULT get_fee('HAM') + get_fee(7));
+          CREATE VIEW fees AS SELECT get_fee('HAM'), get_fee(7) AS by_weight, get_total(), list_fees
+            FROM (SELECT 1) one JOIN list_fees('{HAM}') ON true GROUP BY get_fee('HAM'), list_fees;
+          CREATE FUNCTION get_fee(text) RETURNS integer RETURN 100;
+          CREATE FUNCTION get_fee(weight integer) RETURNS integer RETURN 200;
+          CREATE FUNCTION list_fees(text) RETURNS SETOF integer LANGUAGE sql AS 'SELECT 300'""");
+      original.execute(
+          "CREATE VIEW printed AS " + original.queryValue("SELECT pg_get_viewdef('fees')"));
+      runCommand(source, "backup", kind, directory.resolve("backup")).getCheckedOutput();
+      runCommand(target, "restore", kind, directory.resolve("backup")).getCheckedOutput();
+      for (String view : List.of("tariff.fees", "tariff.printed")) {
+        assertThat(
+                restored.queryValue(
+                    "SELECT concat_ws(',', get_fee, by_weight, get_total, list_fees) FROM " + view))
+            .isEqualTo("1,2,3,3");
+      }
+      assertThat(restored.queryValue("INSERT INTO tariff.calls VALUES ('RTM') RETURNING fee"))
+          .isEqualTo("3");
+      assertThatThrownBy(() -> restored.execute("INSERT INTO tariff.calls VALUES ('RTMX')"))
+          .hasFieldOrPropertyWithValue("SQLState", "22001");
+    }
+  }
+
+  @Test
+  void ignoresAnOverloadThatWasCreatedAfterTheBackup() throws SQLException {
+    try (SqlClient client = connectToEmpty(source)) {
+      client.execute(
+          """
+          CREATE SCHEMA tariff; SET search_path = tariff; CREATE DOMAIN port AS varchar(3);
+          CREATE FUNCTION get_fee(port) RETURNS integer RETURN 1;
+          CREATE FUNCTION get_fee(integer) RETURNS integer RETURN get_fee('HAM') + 1;
+          CREATE TABLE calls (fee integer DEFAULT get_fee('HAM') + get_fee(7))""");
+      runCommand(source, "backup", "--directory", directory).getCheckedOutput();
+      client.execute(
+          """
+          DROP TABLE calls; CREATE FUNCTION get_fee(text) RETURNS integer RETURN 100;
+          CREATE FUNCTION get_fee(integer, integer DEFAULT 0) RETURNS integer RETURN 200""");
+      runCommand(source, "restore", "--directory", directory, "--table=tariff.calls")
+          .getCheckedOutput();
+      assertThat(client.queryValue("INSERT INTO calls DEFAULT VALUES RETURNING fee"))
+          .isEqualTo("3");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--directory", "--repository"})
+  void keepsTheChecksAndPoliciesThatCallAnInvalidFunction(String kind) throws SQLException {
+    try (SqlClient original = connectToEmpty(source);
+        SqlClient restored = connectToEmpty(target)) {
+      original.execute(
+          """
+          CREATE SCHEMA tariff; CREATE DOMAIN tariff.weight AS integer; CREATE ROLE clerk IN ROLE pg_read_all_data;
+          CREATE FUNCTION tariff.get_fee(integer) RETURNS integer LANGUAGE sql AS 'SELECT $1::tariff.weight';
+          CREATE TABLE tariff.calls (id integer CHECK (coalesce(tariff.get_fee(id), 0) > 0));
+          INSERT INTO tariff.calls VALUES (1), (2); ALTER TABLE tariff.calls ENABLE ROW LEVEL SECURITY;
+          CREATE POLICY cheap ON tariff.calls USING (tariff.get_fee(id) < 2);
+          ALTER DOMAIN tariff.weight RENAME TO mass""");
+      runCommand(source, "backup", kind, directory.resolve("backup")).getCheckedOutput();
+      runCommand(target, "restore", kind, directory.resolve("backup")).getCheckedOutput();
+      restored.execute("ALTER DOMAIN tariff.mass RENAME TO weight");
+      assertThat(restored.queryValue("SELECT convalidated FROM pg_constraint WHERE contype = 'c'"))
+          .isEqualTo("t");
+      assertThatThrownBy(() -> restored.execute("INSERT INTO tariff.calls VALUES (0)"))
+          .hasFieldOrPropertyWithValue("SQLState", "23514");
+      restored.execute("SET ROLE clerk");
+      assertThat(restored.queryRows("SELECT id FROM tariff.calls")).containsExactly("1");
     }
   }
 

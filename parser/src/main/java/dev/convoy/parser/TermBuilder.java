@@ -416,6 +416,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
         null,
         hasKeywords ? Term.FunctionCall.BUILT_IN_SCHEMA : null,
         List.of(),
+        null,
         new Term.TextOffset(context.getStart().getStartIndex()));
   }
 
@@ -474,6 +475,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
         over,
         call.schema(),
         call.argumentNames(),
+        call.signature(),
         call.offset());
   }
 
@@ -495,6 +497,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
         null,
         SchemaQualifiers.findFunctionSchema(name),
         named == null ? List.of() : named.identifier().stream().map(Lexemes::getName).toList(),
+        context.string() == null ? null : Lexemes.getString(context.string()),
         new Term.TextOffset(context.getStart().getStartIndex()));
   }
 

@@ -144,7 +144,7 @@ final class AlterTableBinder {
         rewritesRows ? Binder.createQuery(context, rows) : null,
         drop,
         policies.getSecurity().replaceIn(constraints.getConstraints()),
-        rewritesRows || constraints.listPendingChecks().isEmpty()
+        rewritesRows || constraints.listPendingChecks().isEmpty() || context.skipsFunctionBodies
             ? null
             : bindViolatedCheck(draft, rows),
         sequences.getChanges(),

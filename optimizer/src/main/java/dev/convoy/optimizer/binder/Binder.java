@@ -1,9 +1,11 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.ConstraintDefinition;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
@@ -102,10 +104,14 @@ public final class Binder {
   /**
    * Binds a definition that evaluates nothing by the signatures of the functions that it calls,
    * whose bodies may be invalid. Returns nothing for any other statement.
+   *
+   * @param isRestoring whether a policy or check may be added too. The check is then not tested
+   *     against the rows, which come from the same backup.
    */
   public Optional<BoundStatement> bindWithoutBodies(
-      Statement.Bindable statement, ReadListener readListener) {
+      Statement.Bindable statement, ReadListener readListener, boolean isRestoring) {
     if (!(statement instanceof Statement.CreateView
+        || (isRestoring && addsOnlyConditions(statement))
         || statement instanceof Statement.CreateTable
         || statement instanceof Statement.CreateDomain
         || statement instanceof Statement.AlterDomain
@@ -121,6 +127,16 @@ public final class Binder {
             bound ->
                 !(bound instanceof BoundStatement.AlterDomain alter)
                     || alter.validations().isEmpty());
+  }
+
+  private static boolean addsOnlyConditions(Statement.Bindable statement) {
+    return statement instanceof Statement.AlterTable alter
+        && alter.changes().stream()
+            .allMatch(
+                change ->
+                    change instanceof TableChange.CreatePolicy
+                        || change
+                            instanceof TableChange.AddConstraint(ConstraintDefinition.Check _));
   }
 
   /**

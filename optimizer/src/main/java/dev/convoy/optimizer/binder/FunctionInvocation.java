@@ -4,6 +4,8 @@ import com.google.common.collect.Streams;
 import dev.convoy.parser.NameQualifier.CallTarget;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.CallSignatures;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DomainDescriptor;
 import dev.convoy.plan.catalog.FunctionDescriptor;
@@ -58,7 +60,13 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     }
     return call.schema() == null && context.textNormalizer.isStoredText()
         ? List.of()
-        : listVisible(context, name);
+        : listVisible(context, name).stream()
+            .filter(
+                function ->
+                    call.signature() == null
+                        || call.signature()
+                            .equals(CallSignatures.formatSignature(context.catalog, function)))
+            .toList();
   }
 
   static List<FunctionDescriptor> listVisible(BindingContext context, QualifiedName name) {
@@ -79,6 +87,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     List<FunctionDescriptor> candidates = listCandidates(context, call);
     boolean mayBeBuiltIn =
         call.argumentNames().isEmpty()
+            && call.signature() == null
             && (!call.hasUserSchema()
                 || (candidates.isEmpty() && context.textNormalizer.isStoredText()));
     if (candidates.isEmpty() && mayBeBuiltIn) {
@@ -139,6 +148,15 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     FunctionDescriptor function =
         new FunctionBinder(context)
             .refreshResults(candidates.get(index), context.textNormalizer.isDefinitionText());
+    if (call.signature() != null
+        && !context.storesIds()
+        && needsSignature(context.catalog, function)) {
+      // The stored text would have only the name.
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION,
+          "function %s%s cannot be selected by its signature before finalize-upgrade"
+              .formatted(call.name(), call.signature()));
+    }
     context.textNormalizer.recordCall(call, createTarget(context, function, call, argumentOids));
     context.recordUse(function);
     List<Integer> parameterIndexes = mapArguments(function, call);
@@ -196,6 +214,38 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
       }
     }
     return new CallTarget(context.textNormalizer.formatName(function), casts);
+  }
+
+  /**
+   * Returns whether the casts of {@link #createTarget} may not tell {@code function} from another
+   * overload: one is omitted, or the two differ only in parameters with defaults.
+   */
+  static boolean needsSignature(Catalog catalog, FunctionDescriptor function) {
+    List<FunctionDescriptor> overloads =
+        catalog.listFunctions(function.schema(), function.functionName());
+    return overloads.size() > 1
+        && (function.parameters().stream().anyMatch(FunctionInvocation::limitsLength)
+            || overloads.stream()
+                .filter(other -> other.relationId() != function.relationId())
+                .anyMatch(other -> acceptSameTypes(catalog, function, other)));
+  }
+
+  /** Returns whether the shortest call that both functions accept matches both exactly. */
+  private static boolean acceptSameTypes(
+      Catalog catalog, FunctionDescriptor first, FunctionDescriptor second) {
+    int argumentCount = Math.max(countRequiredParameters(first), countRequiredParameters(second));
+    return argumentCount <= Math.min(first.parameters().size(), second.parameters().size())
+        && IntStream.range(0, argumentCount)
+            .allMatch(
+                index ->
+                    DomainDescriptor.getDeclaredOid(catalog, first.parameters().get(index))
+                        == DomainDescriptor.getDeclaredOid(
+                            catalog, second.parameters().get(index)));
+  }
+
+  private static int countRequiredParameters(FunctionDescriptor function) {
+    return (int)
+        function.parameters().stream().filter(parameter -> parameter.defaultSql() == null).count();
   }
 
   static boolean limitsLength(ColumnDescriptor parameter) {

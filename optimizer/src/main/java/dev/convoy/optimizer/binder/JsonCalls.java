@@ -163,6 +163,7 @@ final class JsonCalls {
               call.over(),
               call.schema(),
               call.argumentNames(),
+              call.signature(),
               call.offset()));
     }
     return formatObjectNames(expressions.bindTerm(term));

@@ -162,9 +162,15 @@ public final class StoredViews {
         .formatQuery();
   }
 
-  /** Returns the stored text {@code sql} with the current names of the objects that it uses. */
-  public static String replaceIds(Catalog catalog, String sql) {
-    return TextNormalizer.replaceIds(catalog, sql);
+  /**
+   * Returns the stored text {@code sql} with the current names of the objects that it uses. Unless
+   * {@code printsAllSignatures}, a call has its signature only if no cast can select its overload.
+   */
+  public static String replaceIds(Catalog catalog, String sql, boolean printsAllSignatures) {
+    return TextNormalizer.replaceIds(
+        catalog,
+        sql,
+        function -> printsAllSignatures || FunctionInvocation.needsSignature(catalog, function));
   }
 
   /** Raises 0A000 if a view could not be printed, and so backed up, once {@code relation} grows. */

@@ -9,6 +9,7 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.OidReference;
 import dev.convoy.plan.catalog.RelationDescriptor;
@@ -29,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -167,8 +169,9 @@ final class TextNormalizer {
   }
 
   /** Returns the stored text {@code sql} with the current names in place of its ids. */
-  static String replaceIds(Catalog catalog, String sql) {
-    String named = ObjectReferences.replaceIds(catalog, sql);
+  static String replaceIds(
+      Catalog catalog, String sql, Predicate<FunctionDescriptor> needsSignature) {
+    String named = ObjectReferences.replaceIds(catalog, sql, _ -> true, needsSignature);
     boolean hasRenamedObject =
         !named.equals(sql)
             && ObjectReferences.listNames(sql).stream()

@@ -362,7 +362,8 @@ primary
     | identifier (DOT label)* (DOT STAR)? # name
     ;
 
-functionCall: functionName open (STAR | namedArguments | (ALL | DISTINCT)? expressions (orderBy | COMMA namedArguments)?)? CLOSE_PAREN;
+// The string is the signature of one overload, as convoy.definitions prints it.
+functionCall: functionName (USING string)? open (STAR | namedArguments | (ALL | DISTINCT)? expressions (orderBy | COMMA namedArguments)?)? CLOSE_PAREN;
 namedArguments: identifier ARROW expression (COMMA identifier ARROW expression)*;
 functionName: identifier DOT label | plainIdentifier | LEFT | RIGHT;
 

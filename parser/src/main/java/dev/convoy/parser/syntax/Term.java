@@ -119,6 +119,8 @@ public sealed interface Term {
   /**
    * A scalar, aggregate or window call. {@code count(*)} has {@code isStar} and no arguments.
    * {@code argumentNames} belong to the last arguments.
+   *
+   * @param signature the parameter types of the only overload that the call may denote, or null
    */
   record FunctionCall(
       String name,
@@ -131,6 +133,7 @@ public sealed interface Term {
       @Nullable WindowDefinition over,
       @Nullable String schema,
       List<String> argumentNames,
+      @Nullable String signature,
       TextOffset offset)
       implements Term {
     public static final String BUILT_IN_SCHEMA = "pg_catalog";
@@ -148,6 +151,7 @@ public sealed interface Term {
           null,
           BUILT_IN_SCHEMA,
           List.of(),
+          null,
           new TextOffset(-1));
     }
 
@@ -172,6 +176,7 @@ public sealed interface Term {
           over,
           null,
           argumentNames,
+          signature,
           offset);
     }
   }

@@ -232,16 +232,21 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
         + suffix;
   }
 
-  /** Returns the stored text {@code sql} with the current name of each object that has an id. */
-  public static String replaceIds(Catalog catalog, String sql) {
-    return replaceIds(catalog, sql, _ -> true);
-  }
-
   /**
-   * As {@link #replaceIds(Catalog, String)}, only for the objects that {@code isReplaced} accepts.
+   * Returns the stored text {@code sql} with the current name in place of the id of each object
+   * that {@code isReplaced} accepts.
    */
   public static String replaceIds(
       Catalog catalog, String sql, Predicate<RelationDescriptor> isReplaced) {
+    return replaceIds(catalog, sql, isReplaced, _ -> false);
+  }
+
+  /** A call gets its {@link CallSignatures signature} if {@code needsSignature} accepts it. */
+  public static String replaceIds(
+      Catalog catalog,
+      String sql,
+      Predicate<RelationDescriptor> isReplaced,
+      Predicate<FunctionDescriptor> needsSignature) {
     if (!ID_QUALIFIER.matcher(sql).find()) {
       return sql;
     }
@@ -263,6 +268,11 @@ public record ObjectReferences(Set<EnumType> enumTypes, Set<Long> domainIds, Set
                 reference
                     .map(literal -> literal.formatLiteral(catalog, object))
                     .orElseGet(() -> Name.of(object).toSql()));
+        if (reference.isEmpty()
+            && object instanceof FunctionDescriptor function
+            && needsSignature.test(function)) {
+          text.append(CallSignatures.formatClause(catalog, function));
+        }
         copiedLength =
             reference.isPresent() || (name.isFunction() && !(object instanceof FunctionDescriptor))
                 ? sql.indexOf(')', token.end()) + 1

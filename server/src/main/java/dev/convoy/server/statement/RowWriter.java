@@ -151,8 +151,12 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
     new SchemaWriter(context).prepareCopy(copy.table());
     WriteTarget target = WriteTarget.open(context, copy.table());
+    // The COPY that marks a table has no rows, and a restored check may call an invalid function.
     target.setChecks(
-        listChecks(copy.table()), new RestoredDomains(context, copy.table())::isChecked);
+        context.settings().isEnabled(Setting.RESTORE_MARKS_TABLES)
+            ? List.of()
+            : listChecks(copy.table()),
+        new RestoredDomains(context, copy.table())::isChecked);
     CopyLoader loader =
         new CopyLoader(
             copy,

@@ -204,7 +204,7 @@ public record StatementContext(
         throw failure;
       }
       bound =
-          callBinding(() -> binder.bindWithoutBodies(statement, listener))
+          callBinding(() -> binder.bindWithoutBodies(statement, listener, isRestoring()))
               .orElseThrow(() -> failure);
     }
     return bound;

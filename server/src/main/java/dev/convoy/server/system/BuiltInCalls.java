@@ -23,10 +23,20 @@ final class BuiltInCalls {
    * user's function has.
    */
   static DefinitionRewriter createQualifier(Catalog catalog) {
+    return createQualifier(catalog, false);
+  }
+
+  /** Each call has its signature, since the cluster of a restore may have other overloads. */
+  static DefinitionRewriter createBackupQualifier(Catalog catalog) {
+    return createQualifier(catalog, true);
+  }
+
+  private static DefinitionRewriter createQualifier(Catalog catalog, boolean printsAllSignatures) {
     Predicate<String> isOverloaded = name -> !catalog.listFunctions(name).isEmpty();
     return new DefinitionRewriter(
         UnaryOperator.identity(),
-        sql -> qualifyCalls(StoredViews.replaceIds(catalog, sql), isOverloaded));
+        sql ->
+            qualifyCalls(StoredViews.replaceIds(catalog, sql, printsAllSignatures), isOverloaded));
   }
 
   private static String qualifyCalls(String sql, Predicate<String> isOverloaded) {

@@ -47,7 +47,7 @@ final class DefinitionLister {
     this.context = context;
     catalog = context.snapshot().getCatalog();
     views = context.getStoredViews();
-    qualifier = BuiltInCalls.createQualifier(catalog);
+    qualifier = BuiltInCalls.createBackupQualifier(catalog);
     relationNames =
         CatalogRelation.listAll(context).stream()
             .map(relation -> new QualifiedName(relation.schema().name(), relation.name()))

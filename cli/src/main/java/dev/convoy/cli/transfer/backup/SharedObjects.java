@@ -8,6 +8,7 @@ import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.CallSignatures;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlState;
@@ -37,13 +38,16 @@ final class SharedObjects {
     TableLabel label = TableLabel.parse(stored.table());
     // The name of a function has the ids of its parameter types, which differ between clusters.
     List<List<String>> rows =
-        client.queryRows(
-            "SELECT definition FROM convoy.definitions WHERE kind = %s AND schema_name = %s AND (name = %s OR definition = %s)"
-                .formatted(
-                    SchemaFormatter.quoteLiteral(stored.kind()),
-                    SchemaFormatter.quoteLiteral(label.schema()),
-                    SchemaFormatter.quoteLiteral(label.name()),
-                    SchemaFormatter.quoteLiteral(stored.sql())));
+        client
+            .queryRows(
+                "SELECT definition, name FROM convoy.definitions WHERE kind = %s AND schema_name = %s AND starts_with(name, %s)"
+                    .formatted(
+                        SchemaFormatter.quoteLiteral(stored.kind()),
+                        SchemaFormatter.quoteLiteral(label.schema()),
+                        SchemaFormatter.quoteLiteral(label.name().replaceFirst("(?s)\\(.*", ""))))
+            .stream()
+            .filter(row -> row.get(1).equals(label.name()) || isEqual(row.getFirst(), stored.sql()))
+            .toList();
     if (!rows.isEmpty() && rows.stream().noneMatch(row -> isCompatible(stored, row.getFirst()))) {
       throw new SQLException(
           "%s %s exists, but is incompatible with that of the backup; rename it, or move it to another schema. The backup has: %s"
@@ -62,19 +66,26 @@ final class SharedObjects {
   }
 
   private static boolean isCompatible(BackupManifest.Definition stored, String currentSql) {
-    return currentSql.equals(stored.sql())
+    return isEqual(currentSql, stored.sql())
         || switch (stored.kind()) {
           case "type" -> parseEnumValues(currentSql).containsAll(parseEnumValues(stored.sql()));
           // Release 0.3.0 printed the path of the definition as a fixed one.
           case "function" ->
-              currentSql
-                  .replaceFirst(
+              isEqual(
+                  currentSql.replaceFirst(
                       " SET " + Pattern.quote(Statement.CreateFunction.FALLBACK_PATH_SETTING),
-                      " SET search_path")
-                  .equals(stored.sql());
+                      " SET search_path"),
+                  stored.sql());
           case "sequence" -> hasReachedPosition(currentSql, stored.sql());
           default -> false;
         };
+  }
+
+  /** Below cluster version 5, no call is printed with its signature. */
+  private static boolean isEqual(String currentSql, String storedSql) {
+    return currentSql.equals(storedSql)
+        || CallSignatures.removeClauses(currentSql).equals(storedSql)
+        || currentSql.equals(CallSignatures.removeClauses(storedSql));
   }
 
   /** Pairs each label with its sort key, which is what a repository's files store. */
