@@ -9,7 +9,8 @@ A table that is attached and dropped between two reads of the catalog leaves no 
 A subscription commits only at an LSN at which it has read the catalog, if one of its tables is partitioned, has had a child, or prints the names of objects.
 
 One message reads a snapshot, the flushed LSN, the transactions that hold DDL locks, and a second snapshot. If both snapshots are equal, no transaction has ended in between, and the catalog is read in the second.
-The point is discarded if the stream has one of those transactions below it. After 100 unequal pairs, the subscriber advances to an exported snapshot instead.
+The point is discarded if the stream has one of those transactions below it. After five unequal pairs, the locks are omitted, and every transaction that the snapshot lacks counts instead.
+After 100 unequal pairs or 20 discarded points, the subscriber advances to an exported snapshot instead.
 
 The first `INHERIT` sets `relhassubclass`, which counts as a difference, so other tables need no commit points.
 

@@ -57,7 +57,9 @@ final class CommitVisibility {
    */
   boolean hasInvisibleDefinitions() {
     if (!transactionIds.isEmpty()) {
-      removeVisibleTransactions();
+      transactionIds.removeIf(
+          SourceSnapshot.parseText(connection.queryTexts("SELECT pg_current_snapshot()").getFirst())
+              ::isVisible);
     }
     if (!transactionIds.isEmpty()) {
       transactionIds.retainAll(
@@ -71,15 +73,5 @@ final class CommitVisibility {
               row -> row.getLong(1)));
     }
     return !transactionIds.isEmpty();
-  }
-
-  /** The stream has the low 32 bits of an id. */
-  private void removeVisibleTransactions() {
-    List<Integer> ids =
-        connection.queryRows(
-            "SELECT unnest(pg_snapshot_xmax(s) || ARRAY(SELECT pg_snapshot_xip(s)))::text FROM pg_current_snapshot() s",
-            row -> (int) row.getLong(1));
-    transactionIds.removeIf(
-        id -> id.intValue() - ids.getFirst() < 0 && !ids.contains(id.intValue()));
   }
 }

@@ -29,6 +29,9 @@ final class SchemaTracker {
   /** How many reads of the catalog may differ from their predecessors between two commits. */
   private static final int MAX_CHANGE_COUNT = 20;
 
+  /** How many commit points may be invalid between two commits. */
+  private static final int MAX_INVALID_POINT_COUNT = 20;
+
   /** The source changes so often that only a snapshot gives its definitions with an LSN. */
   static final class SnapshotRequiredException extends RuntimeException {}
 
@@ -59,6 +62,7 @@ final class SchemaTracker {
   private @Nullable CommitPoint commitPoint;
 
   private int changeCount;
+  private int invalidPointCount;
   private boolean hasAlteredTable;
 
   /** The heaps that were created before the last commit. */
@@ -128,8 +132,9 @@ final class SchemaTracker {
       visibility.addTransaction(transaction.transactionId());
     }
     if (commitPoint != null
-        && commitPoint.openDdlTransactionIds().contains(transaction.transactionId())) {
+        && commitPoint.mayHaveInvisibleDdl().test(transaction.transactionId())) {
       commitPoint = null;
+      invalidPointCount++;
     }
   }
 
@@ -154,6 +159,9 @@ final class SchemaTracker {
     }
     if (commitPoint == null) {
       visibility.requireVisibleDefinitions();
+      if (invalidPointCount >= MAX_INVALID_POINT_COUNT) {
+        throw new SnapshotRequiredException();
+      }
       CommitPoint point =
           CommitPoint.tryBeginSnapshot(catalog.connection())
               .orElseThrow(SnapshotRequiredException::new);
@@ -227,6 +235,7 @@ final class SchemaTracker {
       return false;
     }
     commitPoint = null;
+    invalidPointCount = 0;
     refreshObservation();
     if (lsn < minCommitLsn) {
       return false;
