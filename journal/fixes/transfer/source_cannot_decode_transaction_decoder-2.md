@@ -8,7 +8,7 @@ Found by independent test, decoder-2, which explains [a failure of `RandomSubscr
 
 **Fix.** `ChangeStream` fails the subscription on this error, and names `copy_all`, which skips the transaction. Convoy cannot prevent the error.
 
-`RandomMigrationSource` now moves a rolled-back savepoint behind the last DDL of its transaction, since its default seed 1 could meet the bug. Each seed draws the same statements, and no assertion has changed. It no longer generates committed DDL after a rolled-back `ALTER TABLE` within one transaction.
+`RandomSubscriptionTest` can meet the bug, also with its default seed 1. Its generator at first avoided all DDL after a rolled-back `ALTER TABLE`. A review restored that order, because the tracker reads `cmin` and `xmax`, which such a rollback changes. The test now accepts only this failure, applies the remedy, and still checks every snapshot.
 
 **Test.** `ChangeStreamTest`. The suite does not provoke the source's bug, because that depends on its pruning and version.
 

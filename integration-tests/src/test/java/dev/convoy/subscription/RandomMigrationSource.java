@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.SqlClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 
@@ -145,7 +144,6 @@ final class RandomMigrationSource {
 
   private String generateTransaction() {
     List<String> statements = new ArrayList<>();
-    int ddlEndIndex = 0;
     for (int count = 1 + random.nextInt(3); count > 0; count--) {
       String table = random.nextInt(3) > 0 ? preferredTable : selectElement(TABLES);
       String template = selectElement(random.nextInt(3) == 0 ? changes : WRITES);
@@ -160,22 +158,13 @@ final class RandomMigrationSource {
               .replace("$column", "c" + random.nextInt(2))
               .replace("$id", "" + random.nextInt(40))
               .replace("$number", "" + random.nextInt(1_000_000)));
-      if (changes.contains(template)) {
-        ddlEndIndex = statements.size();
-      }
     }
     // A subscriber needs the local lock at once for TRUNCATE, and so can be delayed in a backlog.
-    boolean truncatesStep = random.nextInt(4) == 0;
     statements.add(
-        (truncatesStep
+        (random.nextInt(4) == 0
                 ? "TRUNCATE step; INSERT INTO step VALUES (%d)"
                 : "UPDATE step SET number = %d")
             .formatted(steps.size()));
-    // PostgreSQL's decoder can fail if DDL reuses the pg_class TID of a rolled-back ALTER TABLE
-    // (decoder-2). This stable sort moves only the savepoints that precede DDL.
-    statements
-        .subList(0, truncatesStep ? statements.size() : ddlEndIndex)
-        .sort(Comparator.comparing(statement -> statement.startsWith("SAVEPOINT")));
     return String.join("; ", statements);
   }
 

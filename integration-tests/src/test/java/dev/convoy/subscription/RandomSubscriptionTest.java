@@ -67,8 +67,7 @@ final class RandomSubscriptionTest {
         for (int round = 0; round < ROUND_COUNT; round++) {
           Phase phase = List.of(Phase.values()).get(round % Phase.values().length);
           runRound(phase, history, convoy, name, random);
-          source.execute("SELECT pg_logical_emit_message(true, 'convoy', '')");
-          SourceServer.assertSameRows(source, convoy, name, "TABLE " + name + ".step");
+          waitForLastStep(source, convoy, name);
         }
         checkObservations(seed, recorder.stopRecording(), history.getSteps());
       } finally {
@@ -99,6 +98,28 @@ final class RandomSubscriptionTest {
     for (int count = 2 + random.nextInt(10); count > 0; count--) {
       history.commitStep();
       Thread.sleep(random.nextBoolean() ? 0 : random.nextInt(250));
+    }
+  }
+
+  /**
+   * PostgreSQL's decoder can fail on DDL after a rolled-back ALTER TABLE (decoder-2). The
+   * subscription must then fail with that error, and continue after the documented remedy.
+   */
+  private static void waitForLastStep(SqlClient source, SqlClient convoy, String name)
+      throws SQLException {
+    String query = "TABLE " + name + ".step";
+    source.execute("SELECT pg_logical_emit_message(true, 'convoy', '')");
+    try {
+      SourceServer.assertSameRows(source, convoy, name, query);
+    } catch (AssertionError failure) {
+      if (convoy
+          .queryRows(
+              "SELECT 1 FROM convoy.subscriptions WHERE state = 'failed' AND last_error LIKE '%unexpected duplicate for tablespace%'")
+          .isEmpty()) {
+        throw failure;
+      }
+      convoy.execute("ALTER SUBSCRIPTION " + name + " REFRESH PUBLICATION WITH (copy_all = true)");
+      SourceServer.assertSameRows(source, convoy, name, query);
     }
   }
 
