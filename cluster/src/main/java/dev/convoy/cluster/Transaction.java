@@ -69,6 +69,12 @@ public interface Transaction extends AutoCloseable {
    */
   void setUsesBackgroundWrites(boolean isEnabled);
 
+  /**
+   * Stores small writes as segments before they would exceed a shard's limit, which raises 54000.
+   * For a caller that cannot commit more often.
+   */
+  void enableSmallSegments();
+
   /** No other method takes a table lock: the caller locks what it writes or redefines. */
   TableLocks getLocks();
 

@@ -171,6 +171,11 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public void enableSmallSegments() {
+    writes.enableSmallSegments();
+  }
+
+  @Override
   public void deleteRows(TableDescriptor table, Batch keys) {
     checkReadsBeforeDelete(table);
     writes.replaceRows(table, keys, null);

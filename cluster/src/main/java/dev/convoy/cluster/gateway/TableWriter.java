@@ -11,6 +11,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.RowIds;
+import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlType;
@@ -451,6 +452,20 @@ final class TableWriter {
       return payload;
     }
 
+    private byte[] applyBudget(byte[] payload) {
+      RowListBudget budget = memory.getRowListBudget();
+      if (!budget.isEnabled() || payload.length == 0) {
+        return payload;
+      }
+      List<Integer> shardIndexes =
+          isReplicated()
+              ? IntStream.range(0, shardMap.shardCount()).boxed().toList()
+              : List.of(shardIndex);
+      return budget.tryReserve(shardIndexes, payload)
+          ? payload
+          : PayloadEncoder.convertToSegment(StoredColumns.describe(table), payload);
+    }
+
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
     synchronized void send(boolean isFull, boolean mayPipeline) {
       boolean isPipelined =
@@ -511,7 +526,7 @@ final class TableWriter {
       return () -> {
         participants.checkFailure();
         Batch batch = sentRows.unpackRows();
-        byte[] payload = encodeRows(appendIds(batch, replaced), isFull);
+        byte[] payload = applyBudget(encodeRows(appendIds(batch, replaced), isFull));
         return new EncodedWrite(
             table,
             writingStatement,

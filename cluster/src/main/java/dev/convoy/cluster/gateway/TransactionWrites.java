@@ -104,6 +104,10 @@ final class TransactionWrites {
     usesBackgroundWrites = isEnabled;
   }
 
+  void enableSmallSegments() {
+    memory.getRowListBudget().enable();
+  }
+
   /** See {@link IndexedTableWriter#replaceRows}. */
   void replaceRows(TableDescriptor table, Batch keys, @Nullable Batch newRows) {
     if (keys.getRowCount() > 0) {

@@ -31,11 +31,16 @@ final class WriteMemory {
   /** The memory of one transaction. */
   final class Account {
     private final AtomicLong bufferedBytes = new AtomicLong();
+    private final RowListBudget rowListBudget = new RowListBudget();
     private long inFlightBytes;
     private long schemaChangeBytes;
     private boolean isLarge;
     private boolean isClosed;
     private CompletableFuture<Void> capacity = CompletableFuture.allOf();
+
+    RowListBudget getRowListBudget() {
+      return rowListBudget;
+    }
 
     long getBufferBytes() {
       return getShareBytes() / 8 * 5;

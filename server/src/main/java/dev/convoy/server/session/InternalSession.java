@@ -193,6 +193,7 @@ public final class InternalSession implements SubscriberSession, ClientChannel {
                                 new RelationLock(relationId, LockMode.ROW_EXCLUSIVE), false)
                             == TableLocks.Outcome.ACQUIRED_AFTER_SNAPSHOT);
         if (isCurrent) {
+          context.transaction().enableSmallSegments();
           return context;
         }
       } finally {

@@ -116,7 +116,7 @@ public final class PayloadEncoder {
   }
 
   /** Returns the non-empty {@code payload} of {@code storedTable} as a segment. */
-  static byte[] convertToSegment(TableDescriptor storedTable, byte[] payload) {
+  public static byte[] convertToSegment(TableDescriptor storedTable, byte[] payload) {
     if (isSegment(payload)) {
       return payload;
     }

@@ -29,7 +29,7 @@ public final class TransactionState {
    * Small writes stay on the heap until they commit. Without a limit, a replay of the log could
    * exhaust it again and again.
    */
-  static final long MAX_HEAP_BYTES = 64 << 20;
+  public static final long MAX_HEAP_BYTES = 64 << 20;
 
   private static final int WRITE_OVERHEAD_BYTES = 128;
 
@@ -82,7 +82,7 @@ public final class TransactionState {
   private final AtomicLong chunkBytes = new AtomicLong();
   private final AtomicLong widerSegmentBytes = new AtomicLong();
 
-  static long estimateHeapBytes(byte[] payload) {
+  public static long estimateHeapBytes(byte[] payload) {
     return WRITE_OVERHEAD_BYTES
         + (payload.length == 0 || PayloadEncoder.isSegment(payload) ? 0 : 2L * payload.length);
   }
