@@ -8,8 +8,11 @@ Found by independent test, wire-13.
 
 **Fix.** The enum is found by id, as for subscriptions-6. The version of a `reg` type or `aclitem` covers the names of all objects of its kind. `StreamedNames` accepts a streamed name only if an object has had it since before the slot's `catalog_xmin`, and else copies the table. Roles have no readable `xmin`, and the text of a function, an operator or a composite value depends on several rows, so each such value copies. `TemporaryNames` covers temporary objects while a stored value names one.
 
-**Still open:** `COPY` prints the latest names. So a rename or drop during a copy shows early, until the next copy, and stays if the rename is reverted before that copy ends. Restarting the copy would let recurring DDL on any referenced table stop the whole subscription. Printing from the snapshot would repeat the output function of each type in SQL, also inside arrays and composite values. Both were judged by reading, and not built.
+`COPY` prints the latest names, so a rename or drop during a copy showed early, and stayed if it was reverted before that copy ended. `CopiedNames` now collects the OIDs in the copied values, also inside arrays, domains, ranges and composite values. It compares the versions of their catalog rows in the snapshot and after the copy, which starts again if they differ. Tables with such columns are copied first, and other objects do not count, so unrelated DDL repeats nothing. Printing from the snapshot would never restart, but would repeat the output function of each type in SQL; it was not built.
 
-**Test.** `SourceChangeTest`: `followsLabelsOfLocallyRenamedEnum`, `followsRenameOfReferencedObject`, `followsDropOfReferencedTemporaryTable`, `streamsNamesOfOlderObjects` and three cases of `followsChange`. `KnownSubscriptionIssueTest` shows the open part.
+**Still open:** a role's row has a version only in `pg_authid`, which `pg_read_all_data` can read, as in the manual's set-up. For any other user the check compares the names in `pg_roles`, and misses a rename that is reverted during the copy. No view shows the version or the address of that row, and the statistics come late.
 
-**Cost.** Such a table is copied once after the upgrade, whenever an object of that kind is created, and for a value that names a recently altered object. The names are read before each commit; not measured.
+**Test.** `SourceChangeTest`: `followsLabelsOfLocallyRenamedEnum`, `followsRenameOfReferencedObject`, `followsDropOfReferencedTemporaryTable`, `streamsNamesOfOlderObjects` and three cases of `followsChange`.
+For the copy, `copiesNameThatObjectHasInSnapshot` and `SourceTransactionTest.repeatsCopyIfReferencedObjectIsRenamed`, whose nine cases failed first, and `continuesCopyIfReferencedObjectsKeepNames`. `KnownSubscriptionIssueTest` shows the open part.
+
+**Cost.** Such a table is copied once after the upgrade, whenever an object of that kind is created, and for a value that names a recently altered object. The names are read before each commit, and a copy scans such a table twice. If a referenced object is renamed or dropped during each copy of that table, the copy never ends, and `last_error` says why. Not measured.

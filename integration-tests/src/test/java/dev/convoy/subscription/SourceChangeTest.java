@@ -16,6 +16,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -496,6 +498,35 @@ class SourceChangeTest {
     }
   }
 
+  /**
+   * Each table has less than a segment's bytes, and all together exceed a shard's 64 MB of heap.
+   */
+  @Test
+  void writesManySmallTablesInOneCommit() throws SQLException {
+    List<String> tables = IntStream.range(0, 150).mapToObj(index -> "t" + index).toList();
+    convoy.execute("CREATE SCHEMA " + name);
+    for (String table : tables) {
+      String createSql = "CREATE TABLE " + table + " (id int PRIMARY KEY, v text)";
+      convoy.execute(createSql + " WITH (distribution = 'replicated')");
+      changeSource(
+          createSql
+              + "; INSERT INTO "
+              + table
+              + " SELECT id, repeat(md5(id::text), 700) FROM generate_series(1, 11) id");
+    }
+    createSubscription("");
+    String query =
+        tables.stream()
+            .map(table -> "SELECT id, md5(v) FROM " + table)
+            .collect(Collectors.joining(" UNION ALL "));
+    assertSameRows(query);
+    changeSource(
+        tables.stream()
+            .map(table -> "UPDATE " + table + " SET v = upper(v)")
+            .collect(Collectors.joining("; ")));
+    assertSameRows(query);
+  }
+
   @Test
   void copiesByteOrderMarkAndEmptyText() throws SQLException {
     changeSource(
@@ -514,6 +545,28 @@ class SourceChangeTest {
     assertThat(convoy.queryValue("TABLE t")).isEqualTo("public." + name + "_new");
     changeSource("ALTER ROLE $name RENAME TO $name_new");
     assertSameRows("TABLE u");
+  }
+
+  /** The local lock stops the copy between its snapshot and its first row. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ALTER TABLE public.$name RENAME TO $name_new", "DROP TABLE public.$name"})
+  void copiesNameThatObjectHasInSnapshot(String sql) throws SQLException {
+    changeSource(
+        "CREATE TABLE public.$name (); CREATE TABLE t AS SELECT 'public.$name'::regclass AS v, 0 AS n");
+    convoy.execute(
+        SourceServer.formatCreate(name, server) + " WITH (text_columns = 'v', enabled = false)");
+    try (SqlClient lockHolder = openConvoy()) {
+      lockHolder.execute("BEGIN; LOCK TABLE t");
+      convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+      SourceServer.waitForLockRequest(convoy);
+      changeSource(sql + "; INSERT INTO t VALUES (NULL, 1)");
+      // This lock is granted when the transaction of that copy has ended.
+      lockHolder.execute("COMMIT; BEGIN; LOCK TABLE t");
+      assertThat(lockHolder.queryRows("SELECT max(v) FROM t HAVING max(n) = 0"))
+          .isSubsetOf("public." + name);
+    }
+    assertSameRows("SELECT n FROM t");
   }
 
   @Test

@@ -65,6 +65,15 @@ public final class SourceServer {
     server.start();
   }
 
+  /** Ends a transaction with an id during each read of pg_locks, as a busy source does. */
+  static void commitDuringLockScans(SqlClient source) throws SQLException {
+    source.execute(
+        """
+        SET allow_system_table_mods = on;
+        CREATE OR REPLACE VIEW pg_catalog.pg_locks AS SELECT l.* FROM pg_lock_status() l WHERE pg_current_xact_id() IS NOT NULL
+        """);
+  }
+
   /** Waits until a session waits for a lock. */
   public static void waitForLockRequest(SqlClient client) throws SQLException {
     waitForRow(client, "SELECT 1 FROM pg_locks WHERE NOT granted");

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open transactions on a source of version 18, whose pg_publication_tables locks each table. */
@@ -47,7 +48,7 @@ class SourceTransactionTest {
   void stopSource() throws SQLException {
     if (server != null) {
       convoy.execute("DROP SUBSCRIPTION IF EXISTS feed");
-      convoy.execute("DROP TABLE IF EXISTS notes");
+      convoy.execute("DROP TABLE IF EXISTS notes, barrier");
       convoy.close();
       source.close();
       server.close();
@@ -156,20 +157,73 @@ class SourceTransactionTest {
         CREATE TABLE barrier (id int PRIMARY KEY)
         """);
     createSubscription("TABLE flags (id) WHERE (a), barrier");
-    try (SqlClient local = new SqlClient(cluster.connect(1));
-        SqlClient barrier = new SqlClient(server.connect())) {
-      pauseCopy(local, "flags");
-      source.execute(swapSql);
-      barrier.execute("BEGIN; REINDEX INDEX barrier_pkey");
-      local.execute("COMMIT");
-      SourceServer.waitForState(
-          convoy,
-          "feed",
-          "(copied_row_count = 1 AND copied_percent = 50 OR last_error IS NOT NULL)");
-      source.execute(swapSql);
-    }
+    revertChangeDuringCopy("flags", swapSql, swapSql);
     SourceServer.assertSameRows(source, convoy, "feed");
     assertThat(convoy.queryRows("TABLE flags")).containsExactly("1");
+  }
+
+  /** The copy reads the table while the object has another name, and ends after its return. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'other.target'::regclass | ALTER TABLE other.%s RENAME TO %s
+          '{{other.target}, {NULL}}'::regclass[] | ALTER TABLE other.%s RENAME TO %s
+          ARRAY[(1, ARRAY['other.target'::regclass])::holder] | ALTER TABLE other.%s RENAME TO %s
+          'other.target[]'::regtype | ALTER TABLE other.%s RENAME TO %s
+          'other.work(other.target)'::regprocedure | ALTER TABLE other.%s RENAME TO %s
+          'target.counter'::regclass | ALTER SCHEMA %s RENAME TO %s
+          'target=r/convoy'::aclitem | ALTER ROLE %s RENAME TO %s
+          """)
+  void repeatsCopyIfReferencedObjectIsRenamed(String value, String renameFormat) throws Exception {
+    source.execute(
+        """
+        CREATE SCHEMA other; CREATE TABLE other.target (); CREATE FUNCTION other.work(other.target) RETURNS int RETURN 1;
+        CREATE SCHEMA target; CREATE SEQUENCE target.counter; CREATE ROLE target;
+        CREATE DOMAIN links AS regclass[]; CREATE TYPE holder AS (id int, "Links" links);
+        CREATE TABLE notes AS SELECT %s AS link; CREATE TABLE barrier (link regclass PRIMARY KEY)
+        """
+            .formatted(value));
+    createSubscription("TABLE notes, barrier");
+    revertChangeDuringCopy(
+        "notes",
+        renameFormat.formatted("target", "renamed"),
+        renameFormat.formatted("renamed", "target"));
+    SourceServer.assertSameRows(source, convoy, "feed", "TABLE notes");
+  }
+
+  @Test
+  void continuesCopyIfReferencedObjectsKeepNames() throws Exception {
+    source.execute(
+        "CREATE TABLE target (); CREATE TABLE staging (); CREATE TABLE notes AS SELECT 'target'::regclass AS link");
+    createSubscription("TABLE notes");
+    try (SqlClient local = new SqlClient(cluster.connect(1))) {
+      pauseCopy(local, "notes");
+      source.execute("TRUNCATE target; GRANT SELECT ON target TO PUBLIC; DROP TABLE staging");
+      // Only a copy that is not repeated can pass this LSN while the writer is open.
+      String lsn = convoy.queryValue("SELECT applied_lsn FROM convoy.subscriptions");
+      try (SqlClient _ = beginWrite()) {
+        local.execute("COMMIT");
+        SourceServer.waitForState(convoy, "feed", "applied_lsn::text <> '" + lsn + "'");
+      }
+    }
+  }
+
+  @Test
+  void followsPartitionsIfEachLockScanOverlapsCommit() throws Exception {
+    source.execute(
+        "CREATE TABLE notes (id int) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF notes DEFAULT");
+    createSubscription("TABLE notes");
+    SourceServer.commitDuringLockScans(source);
+    // A snapshot would wait for this transaction.
+    try (SqlClient _ = beginWrite()) {
+      for (int id = 0; id < 3; id++) {
+        source.execute("INSERT INTO notes VALUES (" + id + ")");
+        SourceServer.assertSameRows(source, convoy, "feed", "TABLE notes");
+      }
+    }
   }
 
   @Test
@@ -187,6 +241,23 @@ class SourceTransactionTest {
     SourceServer.assertSameRows(source, convoy, "feed", "TABLE parts");
   }
 
+  /** The copy reads {@code table} between both statements, and ends after the second. */
+  private void revertChangeDuringCopy(String table, String changeSql, String revertSql)
+      throws Exception {
+    try (SqlClient local = new SqlClient(cluster.connect(1));
+        SqlClient barrier = new SqlClient(server.connect())) {
+      pauseCopy(local, table);
+      source.execute(changeSql);
+      barrier.execute("BEGIN; REINDEX INDEX barrier_pkey");
+      local.execute("COMMIT");
+      SourceServer.waitForState(
+          convoy,
+          "feed",
+          "(copied_row_count = 1 AND copied_percent = 50 OR last_error IS NOT NULL)");
+      source.execute(revertSql);
+    }
+  }
+
   /** Starts a copy, which has its snapshot and then waits until {@code local} commits. */
   private void pauseCopy(SqlClient local, String table) throws SQLException {
     try (SqlClient writer = beginWrite()) {
@@ -199,7 +270,7 @@ class SourceTransactionTest {
 
   private void createSubscription(String tables) throws SQLException {
     source.execute("CREATE PUBLICATION feed FOR " + tables);
-    convoy.execute(SourceServer.formatCreate("feed", server));
+    convoy.execute(SourceServer.formatCreate("feed", server) + " WITH (text_columns = 'link')");
     SourceServer.assertSameRows(source, convoy, "feed");
   }
 

@@ -289,7 +289,8 @@ record SubscriberAttempt(
                     .toList();
             loaders.put(published, input -> writer.loadRows(ordinals, input));
           });
-      new TableCopier(subscription.source(), snapshot, progress).copyTables(reader, loaders);
+      new TableCopier(subscription.source(), snapshot, progress, new CopiedNames(connection))
+          .copyTables(reader, loaders);
       context.transaction().flush();
     }
   }

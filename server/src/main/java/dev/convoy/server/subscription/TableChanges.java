@@ -52,7 +52,7 @@ record TableChanges(PublishedTable previous, PublishedTable current) {
                         .isPresent());
   }
 
-  /** Omits the names of objects, or each CREATE would restart the copy. A further copy follows. */
+  /** Omits the names of objects, or each CREATE would restart the copy. See {@link CopiedNames}. */
   private static List<String> listStructureVersions(PublishedTable.Attribute attribute) {
     return attribute.typeVersions().stream()
         .filter(version -> !version.startsWith(SourceCatalog.NAMES_PREFIX))

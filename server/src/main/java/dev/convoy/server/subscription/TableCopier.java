@@ -1,5 +1,7 @@
 package dev.convoy.server.subscription;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.types.SqlException;
@@ -7,6 +9,7 @@ import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -23,7 +26,8 @@ import org.postgresql.copy.PGCopyInputStream;
 record TableCopier(
     Subscription.Source source,
     SourceConnection.SlotSnapshot snapshot,
-    SubscriptionProgress progress) {
+    SubscriptionProgress progress,
+    CopiedNames names) {
   private static final int CONNECTION_COUNT = 4;
   private static final int PAGES_PER_RANGE = 4096;
 
@@ -36,19 +40,32 @@ record TableCopier(
       PublishedTable table,
       PublishedTable.Heap heap,
       String heapName,
-      String sql,
+      String rowsSql,
       RowLoader loader) {}
 
   /** {@code connection} has imported the snapshot. No thread outlives the call. */
   void copyTables(SourceConnection connection, Map<PublishedTable, RowLoader> loaders)
       throws InterruptedException {
-    Queue<Range> ranges = new ConcurrentLinkedQueue<>();
+    List<Range> ranges = new ArrayList<>();
     loaders.forEach(
         (table, loader) ->
             table
                 .heaps()
                 .forEach(heap -> ranges.addAll(listRanges(connection, table, heap, loader))));
     progress.startCopy(ranges.size());
+    // The tables with names come first, so that fewer renames repeat the copy.
+    Map<Boolean, Queue<Range>> rangesByHasNames =
+        ranges.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    range -> CopiedNames.isPrintedBy(range.table()),
+                    Collectors.toCollection(ConcurrentLinkedQueue::new)));
+    copyInParallel(requireNonNull(rangesByHasNames.get(true)));
+    names.requireSameNames(connection);
+    copyInParallel(requireNonNull(rangesByHasNames.get(false)));
+  }
+
+  private void copyInParallel(Queue<Range> ranges) throws InterruptedException {
     int threadCount = Math.min(CONNECTION_COUNT, ranges.size());
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletionService<Boolean> results = new ExecutorCompletionService<>(executor);
@@ -87,7 +104,7 @@ record TableCopier(
                 table,
                 heap,
                 row.getString(1),
-                "COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)' AND (%s)) TO STDOUT"
+                "SELECT %s FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)' AND (%s)"
                     .formatted(
                         columns,
                         row.getString(1),
@@ -105,10 +122,10 @@ record TableCopier(
       for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
         lockHeap(connection, range);
         requireSameColumns(connection, range);
+        names.addReferences(connection, range.table(), range.rowsSql());
+        String sql = "COPY (" + range.rowsSql() + ") TO STDOUT";
         progress.finishRange(
-            range
-                .loader()
-                .loadRows(new PGCopyInputStream(connection.getDriverConnection(), range.sql())));
+            range.loader().loadRows(new PGCopyInputStream(connection.getDriverConnection(), sql)));
       }
     } catch (SQLException | IOException failure) {
       throw SourceConnection.convertFailure(failure);

@@ -1,0 +1,109 @@
+package dev.convoy.server.subscription;
+
+import dev.convoy.cluster.schema.PublishedTable;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Checks the copied values of regclass and similar types. COPY prints the names in the latest
+ * catalog, so each referenced object must have kept its name since the snapshot.
+ */
+final class CopiedNames {
+  /** Generates a query for each OID inside the given columns of the relation copied_rows. */
+  private static final String REFERENCE_QUERIES =
+      """
+      WITH RECURSIVE part (type_oid, query) AS (
+        SELECT atttypid, format('SELECT %I AS v FROM copied_rows', attname) COLLATE "C" FROM pg_attribute
+        WHERE attrelid = ? AND attname = ANY (?::name[])
+        UNION ALL SELECT child.type_oid, format('SELECT %s AS v FROM (%s) parent', expression, query) COLLATE "C"
+        FROM part JOIN pg_type t ON t.oid = type_oid, LATERAL (
+          SELECT typbasetype, 'v' WHERE typtype = 'd'
+          UNION ALL SELECT typelem, 'unnest(v)' WHERE typelem <> 0 AND typlen = -1
+          UNION ALL SELECT atttypid, format('(v).%I', attname) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+          UNION ALL SELECT rngsubtype, bound FROM pg_range, unnest(ARRAY['lower(v)', 'upper(v)']) bound WHERE rngtypid = t.oid
+          UNION ALL SELECT rngtypid, 'unnest(v)' FROM pg_range WHERE rngmultitypid = t.oid) child (type_oid, expression))
+      SELECT CASE typname WHEN 'aclitem' THEN 'SELECT oid FROM pg_roles'
+        ELSE format('SELECT DISTINCT v::oid FROM (%s) parent', query) END
+      FROM part JOIN pg_type ON oid = type_oid WHERE oid < 16384 AND typname ~ '^(reg|aclitem)'
+      """;
+
+  /**
+   * The versions of the rows on which the names of the given OIDs depend. Unlike its row of
+   * pg_class, the row type of a table changes with a rename, but not with TRUNCATE or GRANT.
+   */
+  private static final String VERSIONS =
+      """
+      WITH referenced AS (SELECT unnest(?::int8[])::oid AS oid),
+      printed_type AS (TABLE referenced
+        UNION SELECT unnest(proargtypes) FROM referenced JOIN pg_proc USING (oid)
+        UNION SELECT unnest(ARRAY[oprleft, oprright]) FROM referenced JOIN pg_operator USING (oid)),
+      object (oid, version, schema_oid) AS (
+        SELECT c.oid, coalesce(t.xmin, c.xmin)::text, relnamespace
+        FROM referenced JOIN pg_class c USING (oid) LEFT JOIN pg_type t ON t.oid = reltype
+        UNION ALL SELECT t.oid, t.xmin::text, t.typnamespace FROM printed_type JOIN pg_type p USING (oid),
+          unnest(ARRAY[p.oid, p.typelem]) type_oid JOIN pg_type t ON t.oid = type_oid
+        UNION ALL SELECT oid, o.xmin::text, pronamespace FROM referenced JOIN pg_proc o USING (oid)
+        UNION ALL SELECT oid, o.xmin::text, oprnamespace FROM referenced JOIN pg_operator o USING (oid)
+        UNION ALL SELECT oid, o.xmin::text, cfgnamespace FROM referenced JOIN pg_ts_config o USING (oid)
+        UNION ALL SELECT oid, o.xmin::text, dictnamespace FROM referenced JOIN pg_ts_dict o USING (oid)
+        UNION ALL SELECT oid, o.xmin::text, collnamespace FROM referenced JOIN pg_collation o USING (oid)
+        UNION ALL SELECT oid, '', oid FROM referenced JOIN pg_namespace USING (oid)
+        UNION ALL SELECT oid, o.%s::text, 0 FROM referenced JOIN %s o USING (oid))
+      SELECT concat(o.oid, ':', version, ':', n.xmin) FROM object o LEFT JOIN pg_namespace n ON n.oid = schema_oid
+      """;
+
+  private final SourceConnection latestConnection;
+  private final Set<Long> referencedOids = ConcurrentHashMap.newKeySet();
+
+  /** {@code latestConnection} is outside a transaction. */
+  CopiedNames(SourceConnection latestConnection) {
+    this.latestConnection = latestConnection;
+  }
+
+  static boolean isPrintedBy(PublishedTable table) {
+    return table.attributes().stream().anyMatch(StreamedNames::isPrintedBy);
+  }
+
+  /** Records the OIDs in the result of {@code rowsSql}. Several threads call it. */
+  void addReferences(SourceConnection snapshotConnection, PublishedTable table, String rowsSql) {
+    String[] columnNames =
+        table.attributes().stream()
+            .filter(StreamedNames::isPrintedBy)
+            .map(PublishedTable.Attribute::name)
+            .toArray(String[]::new);
+    if (columnNames.length == 0) {
+      return;
+    }
+    List<String> queries =
+        snapshotConnection.queryTexts(REFERENCE_QUERIES, table.oid(), columnNames);
+    snapshotConnection
+        .queryScript(
+            "WITH copied_rows AS NOT MATERIALIZED (%s) SELECT oid FROM (%s) referenced (oid) WHERE oid <> 0"
+                .formatted(rowsSql, String.join(" UNION ", queries)))
+        .forEach(oid -> referencedOids.add(Long.valueOf(oid)));
+  }
+
+  /** Call after the rows were copied. Raises 40001, which repeats the copy, after a change. */
+  void requireSameNames(SourceConnection snapshotConnection) {
+    if (referencedOids.isEmpty()) {
+      return;
+    }
+    // pg_roles has no xmin, so it does not show a rename that was reverted.
+    String sql =
+        latestConnection
+                .queryTexts("SELECT has_table_privilege('pg_authid', 'SELECT')")
+                .contains("t")
+            ? VERSIONS.formatted("xmin", "pg_authid")
+            : VERSIONS.formatted("rolname", "pg_roles");
+    long[] oids = referencedOids.stream().mapToLong(Long::longValue).toArray();
+    if (!Set.copyOf(snapshotConnection.queryTexts(sql, oids))
+        .equals(Set.copyOf(latestConnection.queryTexts(sql, oids)))) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "an object that a value of regclass or a similar type names was renamed, altered or dropped during the copy");
+    }
+  }
+}
