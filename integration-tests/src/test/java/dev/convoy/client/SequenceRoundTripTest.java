@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests for a sequence do not grow with the rows of a statement. */
 final class SequenceRoundTripTest {
@@ -125,6 +126,18 @@ final class SequenceRoundTripTest {
                 "SELECT sum(nextval - setval) FROM (SELECT setval(%s, id), nextval(%1$s) FROM crates) calls"
                     .formatted(name)))
         .isEqualTo("1000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT nextval('cap_ids'), (SELECT setval('cap_ids', id)) FROM crates",
+        "SELECT CASE id WHEN 3 THEN (SELECT setval('cap_ids', 9)) ELSE nextval('cap_ids') END FROM crates",
+        "SELECT nextval('cap_ids') FROM crates, LATERAL (SELECT CASE id WHEN 3 THEN setval('cap_ids', 9) END) calls"
+      })
+  void refusesCallsThatCannotRunRowByRow(String sql) throws SQLException {
+    client.execute("CREATE SEQUENCE IF NOT EXISTS cap_ids");
+    client.assertFails("0A000", sql);
   }
 
   @Test

@@ -54,14 +54,19 @@ final class SideEffects {
       SequenceOrder.checkPlan(context, plan);
     }
     if (context.sideEffectCount == 0) {
-      return UnreadSequenceCalls.enforceCalls(context, plan);
+      return enforceSequenceCalls(context, plan);
     }
     SideEffects effects = new SideEffects(context);
     PlanNode enforced = effects.rewriteNode(plan);
     if (effects.callCount != context.sideEffectCount) {
       throw createFailure("in an expression that is dropped or repeated");
     }
-    return UnreadSequenceCalls.enforceCalls(context, enforced);
+    return enforceSequenceCalls(context, enforced);
+  }
+
+  private static PlanNode enforceSequenceCalls(BindingContext context, PlanNode plan) {
+    return GuardedSequenceCalls.guardCalls(
+        context, UnreadSequenceCalls.enforceCalls(context, plan));
   }
 
   /** Returns the conjuncts of {@code predicate}. Those with a call are guarded by the others. */

@@ -29,7 +29,8 @@ public final class SequencePipeline {
     return callCount > 1 && hasChain(root, callCount);
   }
 
-  private static boolean setsSequence(PlanNode node) {
+  /** Returns whether {@code node} or one of its inputs calls setval. */
+  public static boolean setsSequence(PlanNode node) {
     return NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::setsSequence)
         || node.getInputs().stream().anyMatch(SequencePipeline::setsSequence);
   }
@@ -61,14 +62,17 @@ public final class SequencePipeline {
   private static int countChanges(List<Expression> expressions) {
     int count = 0;
     for (Expression expression : expressions) {
-      if (expression instanceof Call call
-          && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME)
-          && call.arguments().get(1) instanceof Constant(_, String name)
-          && (name.equals("nextval") || name.equals("setval"))) {
-        count++;
-      }
+      count += isChange(expression) ? 1 : 0;
       count += countChanges(expression.getOperands());
     }
     return count;
+  }
+
+  /** Returns whether {@code expression} itself is a call of nextval or setval. */
+  public static boolean isChange(Expression expression) {
+    return expression instanceof Call call
+        && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME)
+        && call.arguments().get(1) instanceof Constant(_, String name)
+        && (name.equals("nextval") || name.equals("setval"));
   }
 }
