@@ -206,6 +206,36 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
   }
 
   @Test
+  void keepsPredicateOnItsRenamedColumn() throws SQLException {
+    client.execute(createInsert(1, 2000) + "; " + CREATE_INDEXES);
+    String swapSql =
+        "ALTER TABLE indexed_events RENAME amount TO x; ALTER TABLE indexed_events RENAME kind TO amount; ALTER TABLE indexed_events RENAME x TO kind";
+    String updateSql =
+        "UPDATE indexed_events SET amount = amount + 1, kind = kind + 2 WHERE id < 900";
+    client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    other.execute(
+        String.join(
+            "; ",
+            "BEGIN",
+            createInsert(-9, -1),
+            swapSql,
+            "DELETE FROM indexed_events WHERE id % 7 = 0; COMMIT"));
+    String insertSql =
+        "INSERT INTO indexed_events (id, kind, amount) VALUES (-10, 3, 4), (-11, 4, 3)";
+    client.assertFails("40001", insertSql);
+    client.execute("ROLLBACK");
+    client.execute(insertSql);
+    client.execute(updateSql);
+    client.execute("BEGIN; " + swapSql + "; " + updateSql + "; ROLLBACK");
+    client.execute(swapSql);
+    assertThat(client.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
+    assertThat(
+            client.queryValue(
+                "SELECT indexdef FROM pg_indexes WHERE indexname = 'events_by_label'"))
+        .endsWith("WHERE amount % 3 = 0");
+  }
+
+  @Test
   void describesIndexesInThePostgresCatalog() throws SQLException {
     client.execute(createInsert(1, 30_000) + "; " + CREATE_INDEXES);
     client.execute("ALTER TABLE indexed_events RENAME label TO title");
@@ -311,7 +341,6 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
     client.assertFails(
         "0A000", "CREATE INDEX ON indexed_events (kind) WHERE indexed_events IS NOT NULL");
     client.execute("CREATE INDEX ON indexed_events (kind) WHERE kind::text::integer > 0");
-    client.assertFails("0A000", "ALTER TABLE indexed_events RENAME amount TO total");
     client.assertFails("42809", "DROP INDEX indexed_events");
     client.assertFails("42501", "DELETE FROM convoy_index.events_by_kind");
   }

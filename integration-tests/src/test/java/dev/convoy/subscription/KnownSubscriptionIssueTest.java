@@ -86,7 +86,7 @@ class KnownSubscriptionIssueTest {
           """
           CREATE TABLE own (v status); CREATE INDEX ON t (id) WHERE status = 'open' | ALTER TYPE status RENAME VALUE 'done' TO 'closed'
           CREATE TABLE own (v status); CREATE VIEW report AS TABLE t | ALTER TYPE status RENAME VALUE 'done' TO 'closed'
-          CREATE INDEX ON t (id) WHERE status = 'open'::status | ALTER TABLE t RENAME status TO state
+          CREATE INDEX ON t (id) WHERE t.id > 0 | ALTER TABLE t RENAME TO renamed; INSERT INTO renamed VALUES (2)
           """)
   void followsRenameBesideLocalObject(String localSql, String changeSql) throws Exception {
     source.execute(
@@ -96,6 +96,6 @@ class KnownSubscriptionIssueTest {
     convoy.execute(localSql);
     source.execute(changeSql);
     KnownIssues.expectFailure(
-        "conduit-4", () -> SourceServer.assertSameRows(source, convoy, "feed", "TABLE t"));
+        "conduit-4", () -> SourceServer.assertSameRows(source, convoy, "feed"));
   }
 }

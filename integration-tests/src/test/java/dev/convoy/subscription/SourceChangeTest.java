@@ -444,6 +444,21 @@ class SourceChangeTest {
   }
 
   @Test
+  void renamesColumnsOfPartialIndex() throws SQLException {
+    changeSource(
+        "CREATE TABLE t AS SELECT id, id % 2 AS a, id % 3 AS b FROM generate_series(1, 6) id");
+    createSubscription("");
+    convoy.execute("CREATE INDEX " + name + "_even ON t (id) WHERE t.a = 0 AND id::text <> 'a'");
+    changeSource("ALTER TABLE t RENAME a TO parity; INSERT INTO t VALUES (7, 1, 0), (8, 0, 1)");
+    assertSameRows("SELECT id, parity FROM t");
+    changeSource(
+        "ALTER TABLE t RENAME parity TO c; ALTER TABLE t RENAME b TO parity; ALTER TABLE t RENAME c TO b; INSERT INTO t VALUES (10, 0, 1)");
+    assertSameRows("SELECT id, b, parity FROM t");
+    assertThat(convoy.queryRows("SELECT id FROM convoy_index." + name + "_even ORDER BY id"))
+        .containsExactly("2", "4", "6", "8", "10");
+  }
+
+  @Test
   void copiesIfLocalEnumHasFormerNameOfNewLabel() throws SQLException {
     changeSource(ENUM_TABLE);
     convoy.execute("CREATE SCHEMA " + name + "; CREATE TYPE e AS ENUM ('a', 'b', 'c', 'lost')");

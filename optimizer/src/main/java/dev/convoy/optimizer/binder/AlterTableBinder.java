@@ -341,7 +341,7 @@ final class AlterTableBinder {
 
         replaceColumn(columnName, column -> column.withName(newName));
         constraints.renameColumn(columnName, newName);
-        indexes.renameColumn(columnName, newName);
+        indexes.renameColumn(table, columnName, newName);
         policies.renameColumn(columnName, newName);
         primaryKey =
             primaryKey.stream()

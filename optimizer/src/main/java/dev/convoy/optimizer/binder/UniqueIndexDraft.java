@@ -133,13 +133,16 @@ final class UniqueIndexDraft {
     dropped.add(index);
   }
 
-  void renameColumn(String columnName, String newName) {
-    for (IndexDescriptor index : remaining) {
-      predicatesByIndexId.put(
-          index.getIndexId(),
-          SqlParser.renameColumns(
-              Objects.requireNonNull(index.predicateSql()),
-              name -> name.equals(columnName) ? newName : name));
+  /** Rewrites the predicates of all indexes of {@code table} that read the column. */
+  void renameColumn(TableDescriptor table, String columnName, String newName) {
+    for (IndexDescriptor index : context.catalog.getIndexes(table.tableId())) {
+      String sql = index.predicateSql();
+      if (sql != null && SqlParser.listColumnNames(sql).contains(columnName)) {
+        rewritePredicate(
+            index,
+            text ->
+                SqlParser.renameColumns(text, name -> name.equals(columnName) ? newName : name));
+      }
     }
   }
 }

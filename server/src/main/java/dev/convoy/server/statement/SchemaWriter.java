@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
@@ -253,11 +254,7 @@ public record SchemaWriter(StatementContext context) {
     BoundQuery rows = alter.rows();
     BoundStatement.UniqueChanges unique = alter.uniqueIndexes();
     unique.dropped().forEach(transaction::dropIndex);
-    unique
-        .predicatesByIndexId()
-        .forEach(
-            (indexId, sql) ->
-                transaction.changeSchema(new SchemaChange.ReplacePredicate(indexId, sql)));
+    replacePredicates(unique.predicatesByIndexId());
     // Binding the predicates fails if a stored one is invalid.
     List<IndexDescriptor> remainingIndexes =
         rows == null && !changesColumn(alter, ColumnDescriptor::type)
@@ -269,7 +266,7 @@ public record SchemaWriter(StatementContext context) {
       List<IndexDescriptor> rebuiltIndexes =
           remainingIndexes.stream().filter(index -> readsWidenedColumn(alter, index)).toList();
       rebuiltIndexes.forEach(transaction::dropIndex);
-      transaction.alterTable(alter.newTable());
+      alterInPlace(alter);
       createIndexes(alter.newTable(), rebuiltIndexes);
       new SequenceWriter(context).applyChanges(alter.newTable(), alter.sequences());
       setConstraints(alter.newTable(), relation.constraints(), constraints);
@@ -324,6 +321,26 @@ public record SchemaWriter(StatementContext context) {
                                 .filter(other -> other.name().equals(policy.name()))
                             : Stream.of(policy)))
         .replaceIn(alter.constraints());
+  }
+
+  private void replacePredicates(Map<Long, String> predicatesByIndexId) {
+    predicatesByIndexId.forEach(
+        (indexId, sql) ->
+            context.transaction().changeSchema(new SchemaChange.ReplacePredicate(indexId, sql)));
+  }
+
+  /**
+   * The catalog refuses to rename a column while the text of a predicate has its name, even as a
+   * type or in a literal. So the rewritten predicates are empty during that step.
+   */
+  private void alterInPlace(BoundStatement.AlterTable alter) {
+    Map<Long, String> renamedPredicates =
+        alter.droppedOrdinals().isEmpty() && changesColumn(alter, ColumnDescriptor::name)
+            ? alter.uniqueIndexes().predicatesByIndexId()
+            : Map.of();
+    replacePredicates(Maps.transformValues(renamedPredicates, _ -> ""));
+    context.transaction().alterTable(alter.newTable());
+    replacePredicates(renamedPredicates);
   }
 
   private void createIndexes(TableDescriptor table, List<IndexDescriptor> indexes) {
