@@ -6,10 +6,10 @@ Found by independent test, conduit-3.
 
 **Cause.** The function had a copy of the columns, and its result was assigned to them by position.
 
-**Fix.** A function with a quoted body stores the table's name, and each call takes the current columns. It is a name and not an id, because the body is bound by name too, and a restore creates functions before tables.
+**Fix.** A function with a quoted body [stores its table](../../decisions/catalog/result_tables.md), and each call takes the current columns.
 
 **Test.** `StoredTextTest.returnsTheCurrentColumnsOfATable`.
 
-**Cost.** One more field in `FunctionTraits`. `pg_proc` still shows the copy, which also applies while no table has the name.
+**Cost.** Two more fields in `FunctionTraits`. `pg_proc` still shows the copy, which also applies while no table applies.
 
 **Open.** A function from before `finalize-upgrade` does not record that it returns a table. It equals one with `RETURNS TABLE`, for which the assignment by position is right. `StoredDefinitionUpgradeTest` shows it.

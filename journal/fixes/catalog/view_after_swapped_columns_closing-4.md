@@ -1,11 +1,11 @@
-# closing-4: a new view over a function reads the columns by their former names
+# closing-4: a new view over a function read the columns by their former names
 
-Open. Found by independent test, closing-4.
+Found by independent test, closing-4. A regression of the first fix of rename-1.
 
-**Symptom.** A function with a quoted body returns `SETOF` a table, two of whose columns then swap their names. A query reads the right one, and a new view the other.
+**Symptom.** A function with a quoted body returns `SETOF` a table, two of whose columns then swap their names. A query read the right one, and a new view the other.
 
-**Cause** (read). Since the fix of rename-1, every stored caller keeps the function's stored column names, even one that is created after the rename.
+**Cause.** Every stored caller kept the function's copy of the column names, even one that was created after the rename.
 
-**Fix.** None was tried.
+**Fix and cost.** See [rename-1](view_over_table_function_rename-1.md).
 
-**Test.** `known-issues/closing-4_view_after_swapped_columns.slt`.
+**Test.** `StoredTextTest.bindsTheColumnsOfAResultTableById`, which failed without the fix.

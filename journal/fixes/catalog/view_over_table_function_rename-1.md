@@ -1,15 +1,15 @@
-# rename-1: a view over a function that returns `SETOF` a table broke after `RENAME COLUMN`
+# rename-1: a view over a function that returns `SETOF` a table broke after a change of its columns
 
 Found by independent test, rename-1.
 
-**Symptom.** The view raised 42703. After two columns exchanged their names, it returned the other column.
+**Symptom.** After `RENAME COLUMN` the view raised 42703, and after a swap of two names it returned the other column. An added column could capture one of its names.
 
-**Cause.** Since the fix of conduit-3, each call took the current columns of the table, but no rename edits the stored text of the caller.
+**Cause.** Since the fix of conduit-3, each call took the current columns of the table, but the stored text of the caller had no reference to that table.
 
-**Fix.** A stored caller keeps the function's copy of the columns while the table has the same types in the same order. `CREATE OR REPLACE` may not change those names while the function has dependents.
+**A fix that failed.** A stored caller kept the function's copy of the columns while the types were equal. That left added and replaced columns wrong, and caused closing-4.
 
-**Test.** `StoredTextTest.keepsTheColumnsThatAViewReadsFromAFunctionAcrossRenames`.
+**Fix.** The function stores the id of its table, and a caller [refers to that table's columns by id](../../decisions/catalog/result_tables.md), as if its `FROM` clause named the table.
 
-**Cost.** A view that is created after the rename needs the old names. A replaced column that leaves the list of types equal is mislabeled in a stored caller, as before the fix of conduit-3.
+**Test.** `StoredTextTest.bindsTheColumnsOfAResultTableById` and `protectsTheColumnsThatAPolicyReadsFromAFunction`, which failed without the fix.
 
-**Open.** After any other change of the table, a stored caller sees the current columns by name, so an added column can capture one of its names (`known-issues/rename-1_view_over_function_after_added_column.slt`). The full fix, a dependency of the caller on the table, was not attempted.
+**Cost.** The caller protects the table and the columns that it reads, as in PostgreSQL. A policy also refuses a rename of such a column, as one with a subquery does. Time is not measured.

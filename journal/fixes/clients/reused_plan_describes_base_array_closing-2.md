@@ -11,5 +11,3 @@ Found by independent test, closing-2. A regression of the fix of conduit-12.
 **Fix.** All keep them, and only the reply to another node omits them. That costs nothing.
 
 **Test.** `DomainParameterTest.describesAnArrayOfADomainAlikeInEachExecution`.
-
-**Still open,** without a test: `ARRAY(SELECT domain_column ...)` is described by the base type.

@@ -8,6 +8,8 @@ Found by independent test, conduit-12.
 
 **Fix.** `BoundQuery` carries the domain's OID for such a column. The statement's first description decides both `RowDescription` and the element type of a binary array. A batched write with `RETURNING` that the client has not described still names the base type.
 
-**Test.** `DomainParameterTest.describesAnArrayOfADomainAsItsOwnType`.
+`ARRAY(SELECT ...)` lost its domain when `PlanBuilder` added the subquery, which now keeps the domain of each expression.
+
+**Test.** `DomainParameterTest.describesAnArrayOfADomainAsItsOwnType`, whose subquery case failed without that.
 
 **Cost.** As with PostgreSQL, a driver that does not know the type returns the array as text.

@@ -1,12 +1,14 @@
-# tally-6: an equivalent search path moves a prepared literal, and a function cannot be replaced
+# tally-6: an equivalent search path moved a prepared literal, and a function could not be replaced
 
-Open. Found by independent test, tally-6. Regressions of the fixes of conduit-6 and values-8.
+Found by independent test, tally-6. Regressions of the fixes of conduit-6 and values-8.
 
-**Symptom.** After `SET search_path` to the same schemas and a change of the time zone, a prepared `timestamptz` literal is read in the new zone.
-After finalization, the unchanged `CREATE OR REPLACE` of a 0.3.0 function that returns a table of one column raises 42P13 if a view uses it.
+**Symptom.** After `SET search_path` to the same schemas and a change of the time zone, a prepared `timestamptz` literal was read in the new zone.
+After finalization, the unchanged `CREATE OR REPLACE` of a 0.3.0 function that returns a table of one column raised 42P13 if a view used it.
 
-**Cause.** `PreparedQuery` compares the setting's text, and PostgreSQL the resolved schemas. `FunctionBinder.checkReplacement` refuses the new row result, where it could keep the stored meaning.
+**Cause.** `PreparedQuery` compared the setting's text, and PostgreSQL the resolved schemas. `FunctionBinder.checkReplacement` refused the new row result.
 
-**Fix.** None was tried. Both fixes are kept, because conduit-6 showed another tenant's rows, and values-8 gave wrong answers.
+**Fix.** If the path or the role has changed together with the zone, both paths are resolved and compared. A function with dependents keeps its stored result when it is replaced.
 
-**Test.** `known-issues/tally-6_equivalent_search_path.slt` shows the first.
+**Test.** `StoredTextTest.readsAPreparedTimeAgainOnlyForOtherSchemas`; `StoredDefinitionUpgradeTest`. Both failed without the fix.
+
+**Cost.** One catalog snapshot after such a change; not measured. A function of 0.3.0 gets the new result rules only if it is dropped, or replaced while nothing depends on it.

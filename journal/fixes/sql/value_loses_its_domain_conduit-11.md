@@ -8,9 +8,11 @@ Found by independent test, conduit-11.
 
 **Fix.** `DomainValues` derives the mark by PostgreSQL's rules, for `WITH`, subqueries in `FROM`, `VALUES`, grouping keys, window functions, `RETURNING`, `coalesce`, `CASE`, set operations, arrays, aggregates, and the parameters and results of functions. A stored view whose argument now has its domain takes the overload for that domain, even a later one.
 
-Open, and not tried: a parameter of a prepared statement reaches the binder as a constant of the base type. The merged column of a `FULL JOIN ... USING` has the base type too.
+A merged column of `JOIN ... USING` has the domain that both sides have.
+The value of a prepared statement's parameter has the base type, so `DomainParameters` writes a cast to the domain's id into the statement's text, which is also the key of reused and remote plans.
+It does so only if the statement calls `pg_typeof`, or a name that has an overload with a domain parameter.
 
-**Test.** `domain_results.slt`; `known-issues/conduit-11_parameter_loses_domain.slt` shows the open part.
+**Test.** `domain_results.slt`; `StoredTextTest.selectsTheOverloadForTheDomainOfAParameterOrMergedColumn`, which failed without the fix.
 
 **Cost.** Not measured. A statement without a domain only tests that its map of marks is empty.
 

@@ -34,6 +34,7 @@ final class DomainParameterTest extends WireProtocolFixture {
         for (String sql :
             List.of(
                 "INSERT INTO invoices VALUES ('{1.5}') RETURNING amounts, amounts::numeric[]",
+                "SELECT ARRAY(SELECT amounts[1] FROM invoices), amounts::numeric[] FROM invoices",
                 "SELECT amounts, amounts::numeric[] FROM invoices")) {
           try (ResultSet rows = statement.executeQuery(sql)) {
             assertThat(rows.getMetaData().getColumnTypeName(1)).isEqualTo("_amount");

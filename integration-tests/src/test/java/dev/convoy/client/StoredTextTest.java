@@ -175,9 +175,56 @@ final class StoredTextTest {
         ALTER TABLE lanes RENAME cost TO rate""");
     assertThat(client.queryValue("SELECT cost, get_cost(), rate FROM costs, list_lanes()"))
         .isEqualTo("10|10|10");
-    client.assertFails("42P13", create);
+    client.execute(create);
+    client.assertFails("2BP01", "ALTER TABLE lanes DROP rate");
     client.execute("ALTER TABLE lanes RENAME rate TO cost; ALTER TABLE lanes ADD miles integer");
     assertThat(client.queryValue("TABLE costs")).isEqualTo("10");
+  }
+
+  /** closing-4, rename-1. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      SELECT cost FROM list_lanes(1); 10
+      SELECT * FROM list_lanes(1) UNION ALL SELECT 2, 0 WHERE false; 1|10
+      SELECT (SELECT miles FROM list_lanes(1)) FROM (SELECT 5 AS miles) trips; 5
+      SELECT * FROM (SELECT 5 AS miles) trips NATURAL JOIN list_lanes(1); 5|1|10
+      SELECT found.cost, other.cost AS rate FROM lanes, list_lanes(lanes.id) found, list_lanes() other WHERE lanes.cost = 20; 20|3
+      SELECT cost FROM list_first_lanes(); 10
+      SELECT cost FROM"list_lanes"(2); 20
+      """)
+  void bindsTheColumnsOfAResultTableById(String query, String expected) throws SQLException {
+    client.execute(
+        """
+        CREATE FUNCTION list_lanes(integer) RETURNS SETOF lanes STABLE LANGUAGE sql AS 'SELECT * FROM lanes l(lane) WHERE lane = $1';
+        CREATE FUNCTION list_first_lanes() RETURNS SETOF lanes STABLE LANGUAGE sql AS 'SELECT * FROM list_lanes(1)';
+        CREATE TABLE fees AS SELECT 3 AS cost, 4 AS id;
+        CREATE FUNCTION list_lanes() RETURNS SETOF fees STABLE LANGUAGE sql AS 'TABLE fees'""");
+    client.execute("CREATE VIEW answer AS " + query);
+    client.execute("CREATE MATERIALIZED VIEW stored_answer AS " + query);
+    client.execute(
+        """
+        ALTER TABLE lanes RENAME id TO swap; ALTER TABLE lanes RENAME cost TO id; ALTER TABLE lanes RENAME swap TO cost;
+        ALTER TABLE lanes ADD miles integer DEFAULT 9; REFRESH MATERIALIZED VIEW stored_answer;
+        CREATE VIEW new_costs AS SELECT cost, miles FROM list_first_lanes()""");
+    String printed = client.queryValue("SELECT pg_get_viewdef('answer'::regclass)");
+    for (String check : List.of("TABLE answer", "TABLE stored_answer", printed)) {
+      assertThat(client.queryRows(check)).as(check).containsExactly(expected);
+    }
+    assertThat(client.queryRows("TABLE new_costs")).containsExactly("1|9");
+  }
+
+  @Test
+  void protectsTheColumnsThatAPolicyReadsFromAFunction() throws SQLException {
+    client.execute(
+        """
+        CREATE FUNCTION list_lanes() RETURNS SETOF lanes STABLE LANGUAGE sql AS 'SELECT * FROM lanes';
+        CREATE TABLE trips (miles integer); CREATE POLICY cheap ON trips USING (EXISTS (SELECT FROM list_lanes() WHERE cost = miles));
+        ALTER TABLE lanes ADD hours integer""");
+    client.assertFails("0A000", "ALTER TABLE lanes ADD miles integer");
+    client.assertFails("0A000", "ALTER TABLE lanes RENAME cost TO rate");
   }
 
   @Test
@@ -187,6 +234,91 @@ final class StoredTextTest {
         CREATE FUNCTION list_samples() RETURNS SETOF lanes LANGUAGE sql AS 'SELECT 1, 10';
         ALTER TABLE lanes RENAME TO old_lanes; CREATE TABLE lanes (cost integer, id integer)""");
     assertThat(client.queryValue("SELECT cost FROM list_samples()")).isEqualTo("10");
+  }
+
+  /** conduit-7. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      SET search_path = missing, text_other AS 'SELECT concat(current_schema, current_setting(''search_path''))' | text_othermissing, text_other
+      SET search_path = text_other RETURN current_schema | text_other
+      RETURN current_schema | text_caller
+      SET search_path = text_other AS 'SELECT nextval(name)' | 100
+      SET search_path = text_other AS 'SELECT name::regclass::oid = ''text_other.ids''::regclass' | true
+      SET search_path = text_other RETURN (SELECT min(cost) FROM lanes) | 10
+      SET search_path = text_other RETURN get_cost() | 3
+      RETURN get_cost() | 4
+      """)
+  void appliesTheSearchPathOfAFunctionDuringItsCall(String definition, String expected)
+      throws SQLException {
+    client.execute(
+        """
+        CREATE SCHEMA text_other; CREATE TABLE text_other.lanes AS SELECT 3 AS cost; CREATE SEQUENCE text_other.ids START 100;
+        CREATE SCHEMA text_caller; CREATE TABLE text_caller.lanes AS SELECT 4 AS cost; CREATE SEQUENCE text_caller.ids;
+        CREATE FUNCTION get_cost() RETURNS integer LANGUAGE sql AS 'SELECT min(cost) FROM lanes'""");
+    try {
+      client.execute(
+          "CREATE FUNCTION get_answer(name text) RETURNS text LANGUAGE sql " + definition);
+      String printed = client.queryValue("SELECT pg_get_functiondef('get_answer'::regproc)");
+      for (String sql : List.of("SET search_path = text_caller", printed)) {
+        client.execute(sql);
+        client.execute("ALTER SEQUENCE text_other.ids RESTART");
+        assertThat(client.queryValue("SELECT texts.get_answer('ids')")).as(sql).isEqualTo(expected);
+      }
+    } finally {
+      client.execute("DROP SCHEMA text_other, text_caller CASCADE");
+    }
+  }
+
+  @Test
+  void passesTheNullOfAnOuterJoinAsADomainWithNotNull() throws SQLException {
+    client.execute(
+        """
+        CREATE DOMAIN code AS varchar(3) NOT NULL; CREATE TABLE ports (code code);
+        CREATE FUNCTION get_code(value code) RETURNS code RETURN value""");
+    assertThat(client.queryRows("SELECT get_code(code) FROM lanes LEFT JOIN ports ON false"))
+        .containsExactly("null", "null");
+    client.assertFails("23502", "SELECT get_code(code::text) FROM lanes LEFT JOIN ports ON false");
+    client.assertFails("23502", "SELECT get_code(NULL)");
+  }
+
+  /** tally-6. */
+  @Test
+  void readsAPreparedTimeAgainOnlyForOtherSchemas() throws SQLException {
+    client.execute(
+        """
+        SET TIME ZONE 'UTC'; PREPARE new_year AS SELECT extract(epoch FROM timestamptz '2020-01-01')::bigint;
+        SET search_path = "$user", texts; SET TIME ZONE 'Asia/Tokyo'""");
+    assertThat(client.queryValue("EXECUTE new_year")).isEqualTo("1577836800");
+    client.execute("SET search_path = texts, public");
+    assertThat(client.queryValue("EXECUTE new_year")).isEqualTo("1577804400");
+  }
+
+  /** conduit-11. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      (tonnes) AS SELECT to_kg($1), pg_typeof($1)::text; 2000|tonnes
+      (numeric) AS SELECT to_kg($1); 2
+      AS SELECT $1::tonnes, to_kg($1); 2|2000
+      (integer) AS SELECT to_kg(weight) FROM (SELECT $1::tonnes AS weight) a FULL JOIN (SELECT 2::tonnes AS weight) b USING (weight); 2000
+      (integer) AS SELECT to_kg(weight) FROM (SELECT $1::tonnes AS weight) a JOIN (SELECT 2::numeric AS weight) b USING (weight); 2
+      """)
+  void selectsTheOverloadForTheDomainOfAParameterOrMergedColumn(String statement, String expected)
+      throws SQLException {
+    client.execute(
+        """
+        CREATE DOMAIN tonnes AS numeric; CREATE FUNCTION to_kg(numeric) RETURNS numeric RETURN $1;
+        CREATE FUNCTION to_kg(tonnes) RETURNS text RETURN $1 * 1000""");
+    client.execute("PREPARE convert_weight " + statement);
+    for (int round = 0; round < 3; round++) {
+      assertThat(client.queryValue("EXECUTE convert_weight (2)")).isEqualTo(expected);
+    }
   }
 
   @Test
@@ -217,7 +349,12 @@ final class StoredTextTest {
   @Test
   void rejectsAStoredIdInAStatement() throws SQLException {
     for (String call :
-        List.of("pg_oid_0.regprocedure()", "PG_OID_0 . regnamespace ()", "\"pg_id_1\".cost(1)")) {
+        List.of(
+            "pg_oid_0.regprocedure()",
+            "PG_OID_0 . regnamespace ()",
+            "\"pg_id_1\".cost(1)",
+            "1::pg_id_1.price",
+            "CAST(1 AS pg_id_1.price)")) {
       client.assertFails("3F000", "CREATE VIEW forged AS SELECT " + call);
     }
     client.execute("CREATE VIEW commented AS SELECT /* /* */ pg_oid_0.regprocedure() */ 1 AS id");

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class StoredDefinitionUpgradeTest {
   static final String FORMAT_3_ARCHIVE = "format-3/catalog-types.zip";
 
+  private static final String CREATE_LIST_TAGS =
+      "CREATE OR REPLACE FUNCTION other.list_tags() RETURNS SETOF other.tags STABLE LANGUAGE sql AS 'TABLE other.tags'";
   private static final String ADD_DEFAULT =
       "CREATE OR REPLACE FUNCTION score(a integer, b integer DEFAULT 0) RETURNS integer RETURN 2";
 
@@ -46,8 +48,10 @@ final class StoredDefinitionUpgradeTest {
           """
           CREATE DOMAIN other.code AS varchar(1); CREATE FUNCTION other.format_code(other.code) RETURNS text RETURN $1;
           CREATE VIEW other.codes AS SELECT other.format_code('ab'::text);
+          CREATE TABLE other.tags AS SELECT 'a'::text AS name; %s; CREATE VIEW other.all_tags AS SELECT to_jsonb(t) FROM other.list_tags() t;
           CREATE TABLE other.lanes AS SELECT 1 AS origin, 2 AS destination;
-          CREATE FUNCTION other.list_lanes() RETURNS SETOF other.lanes STABLE LANGUAGE sql AS 'SELECT * FROM other.lanes'""");
+          CREATE FUNCTION other.list_lanes() RETURNS SETOF other.lanes STABLE LANGUAGE sql AS 'SELECT * FROM other.lanes'"""
+              .formatted(CREATE_LIST_TAGS));
       client.assertFails("0A000", ADD_DEFAULT);
       client.assertFails("0A000", "ALTER FUNCTION score(integer) RENAME TO rate");
 
@@ -56,6 +60,9 @@ final class StoredDefinitionUpgradeTest {
       Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
       assertThat(Format4Fixture.listDefinitions(client)).isEqualTo(definitions);
       checkUnconvertedDefinitions(client);
+      // tally-6: the stored caller keeps the scalar result.
+      client.execute(CREATE_LIST_TAGS);
+      assertThat(client.queryValue("TABLE other.all_tags")).isEqualTo("\"a\"");
 
       client.execute("SET search_path = app; " + ADD_DEFAULT);
       assertThat(client.queryValue("TABLE labels")).isEqualTo("open|status|1|1open1");

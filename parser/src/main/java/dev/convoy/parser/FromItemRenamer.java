@@ -206,15 +206,19 @@ final class FromItemRenamer {
                 .filter(ordinal -> ordinal >= 0 && ordinal < aliases.size())
                 .count();
     if (strategy == Strategy.SUBQUERY) {
-      query.replaceNode(
-          item, "(" + formatSelect(change, oldNames) + sample + ") " + quoteIdentifier(alias));
+      query.replaceItem(
+          item,
+          change,
+          "(" + formatSelectClause(change, oldNames),
+          sample + ") " + quoteIdentifier(alias));
     } else if ((aliasCount != aliases.size() && change.changesColumns())
         || aliasesAll
         || (item.alias() == null && !alias.equals(change.newName().name()))) {
-      query.replaceNode(
+      query.replaceItem(
           item,
-          QueryRenamer.formatName(change)
-              + " "
+          change,
+          "",
+          " "
               + quoteIdentifier(alias)
               + (aliasCount == 0
                   ? ""
@@ -223,17 +227,18 @@ final class FromItemRenamer {
                       .map(StringFunctions::quoteIdentifier)
                       .collect(Collectors.joining(", ", "(", ")")))
               + sample);
-    } else {
+    } else if (item.qualifiedName() != null) {
       query.replaceName(item.qualifiedName(), change);
     }
   }
 
   /** Returns the query that yields the remaining old columns of a relation as {@code oldNames}. */
   static String formatSelect(RelationChange change, List<String> oldNames) {
-    return "SELECT "
-        + formatColumns(change, "", change.columnNames(), oldNames)
-        + " FROM "
-        + QueryRenamer.formatName(change);
+    return formatSelectClause(change, oldNames) + QueryRenamer.formatName(change);
+  }
+
+  private static String formatSelectClause(RelationChange change, List<String> oldNames) {
+    return "SELECT " + formatColumns(change, "", change.columnNames(), oldNames) + " FROM ";
   }
 
   private static String formatColumns(

@@ -187,6 +187,8 @@ final class JoinStarExpander {
       names = listResultNames(item.subquery());
     } else if (item.qualifiedName() != null) {
       names = listRelationColumnNames(item.qualifiedName());
+    } else if (query.changes.containsKey(item)) {
+      names = query.changes.get(item).oldColumnNames();
     } else if (returnsOneColumn(item.functionCall())) {
       names =
           item.ORDINALITY() == null

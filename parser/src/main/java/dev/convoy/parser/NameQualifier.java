@@ -160,7 +160,11 @@ public final class NameQualifier {
             ? function.open().getStart()
             : call.getToken(PostgresParser.OPEN, 0).getSymbol();
     edits.add(
-        new Edit(call.getStart().getStartIndex(), parenthesis.getStartIndex(), target.nameSql()));
+        new Edit(
+            call.getStart().getStartIndex(),
+            parenthesis.getStartIndex(),
+            QueryRenamer.getSeparator(call, call.getStart().getStartIndex() - 1)
+                + target.nameSql()));
     List<PostgresParser.ExpressionContext> arguments =
         call.getRuleContexts(ParserRuleContext.class).stream()
             .flatMap(list -> list.getRuleContexts(PostgresParser.ExpressionContext.class).stream())

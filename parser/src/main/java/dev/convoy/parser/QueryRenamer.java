@@ -98,6 +98,8 @@ public final class QueryRenamer {
                       : change)
           .ifPresent(change -> renamer.addRelation(name, change));
     }
+    QueryScopes.findNodes(renamer.tree, TablePrimaryContext.class)
+        .forEach(item -> renamer.addFunction(item, changeFinder));
     renamer.findEquivalentItems();
     renamer.changes.values().forEach(change -> renamer.usedNames.addAll(change.columnNames()));
     Map<TablePrimaryContext, String> starLists = new HashMap<>();
@@ -128,6 +130,20 @@ public final class QueryRenamer {
     } else {
       replaceName(name, change);
     }
+  }
+
+  private void addFunction(
+      TablePrimaryContext item, Function<QualifiedName, Optional<RelationChange>> changeFinder) {
+    if (item.functionCall() == null || item.functionCall().functionName().label() == null) {
+      return;
+    }
+    PostgresParser.FunctionNameContext name = item.functionCall().functionName();
+    QualifiedName function =
+        new QualifiedName(Lexemes.getName(name.identifier()), Lexemes.getName(name.label()));
+    changeFinder
+        .apply(new QualifiedName(function.schema(), RelationChange.FUNCTION_RESULT_NAME))
+        .ifPresent(
+            change -> changes.put(item, change.withFunction(function, item.ORDINALITY() != null)));
   }
 
   /** Adds {@code item} to {@link #wholeRowItems}, unless its added columns would change a join. */
@@ -281,6 +297,31 @@ public final class QueryRenamer {
     replacements.put(
         Interval.of(start, stop),
         getSeparator(tree, start - 1) + text + getSeparator(tree, stop + 1));
+  }
+
+  /**
+   * Replaces {@code item} by its relation or call between {@code prefix} and {@code suffix}. The
+   * arguments of a call keep their own replacements.
+   */
+  void replaceItem(TablePrimaryContext item, RelationChange change, String prefix, String suffix) {
+    FunctionCallContext call = item.functionCall();
+    if (call == null) {
+      replaceNode(item, prefix + formatName(change) + suffix);
+      return;
+    }
+    int start = item.getStart().getStartIndex();
+    int stop = item.getStop().getStopIndex();
+    replacements.put(
+        Interval.of(start, call.functionName().getStop().getStopIndex()),
+        getSeparator(tree, start - 1)
+            + (prefix.isEmpty() ? "" : "LATERAL ")
+            + prefix
+            + formatName(change));
+    replacements.put(
+        Interval.of(call.getStop().getStartIndex(), stop),
+        (item.ORDINALITY() == null ? ")" : ") WITH ORDINALITY")
+            + suffix
+            + getSeparator(tree, stop + 1));
   }
 
   void appendText(ParserRuleContext node, String text) {

@@ -1,6 +1,8 @@
 package dev.convoy.parser;
 
 import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.types.ImmutableLists;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +20,22 @@ public record RelationChange(
     List<String> oldColumnNames,
     List<String> columnNames,
     List<Integer> oldOrdinals) {
+  /** With the qualifier of a call as its schema, this name denotes the rows of that function. */
+  public static final String FUNCTION_RESULT_NAME = "";
+
+  /** Returns the change of a FROM item that calls {@code function}, which returns such rows. */
+  RelationChange withFunction(QualifiedName function, boolean hasOrdinality) {
+    List<String> addedNames = hasOrdinality ? List.of("ordinality") : List.of();
+    return new RelationChange(
+        function.getSchema(),
+        function.getSchema(),
+        function,
+        ImmutableLists.concatenate(oldColumnNames, addedNames),
+        ImmutableLists.concatenate(columnNames, addedNames),
+        ImmutableLists.concatenate(
+            oldOrdinals, Collections.nCopies(addedNames.size(), oldColumnNames.size())));
+  }
+
   RelationChange withQualifiedName() {
     return new RelationChange(
         oldSchema,

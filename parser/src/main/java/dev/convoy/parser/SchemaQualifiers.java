@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +34,26 @@ final class SchemaQualifiers {
 
   private SchemaQualifiers() {}
 
-  /** Only the binder may write a call such as {@code pg_id_7.cost(}. */
+  /**
+   * Only the binder may write a call such as {@code pg_id_7.cost(}, or a cast such as {@code
+   * ::pg_id_8.price}. That of a parameter is exempt, because a prepared statement gets such casts.
+   */
   static void rejectStoredIds(List<CommonToken> tokens) {
-    for (int index = 0; index + 3 < tokens.size(); index++) {
+    IntUnaryOperator getType =
+        index -> index >= 0 && index < tokens.size() ? tokens.get(index).getType() : Token.EOF;
+    for (int index = 0; index < tokens.size(); index++) {
       int type = tokens.get(index).getType();
-      int lastType = tokens.get(index + 3).getType();
-      if ((type == PostgresParser.IDENTIFIER || type == PostgresParser.QUOTED_IDENTIFIER)
-          && tokens.get(index + 1).getType() == PostgresParser.DOT
-          && (lastType == PostgresParser.OPEN || lastType == PostgresParser.QUERY_OPEN)) {
+      if ((type != PostgresParser.IDENTIFIER && type != PostgresParser.QUOTED_IDENTIFIER)
+          || getType.applyAsInt(index + 1) != PostgresParser.DOT) {
+        continue;
+      }
+      int previousType = getType.applyAsInt(index - 1);
+      int lastType = getType.applyAsInt(index + 3);
+      if (lastType == PostgresParser.OPEN
+          || lastType == PostgresParser.QUERY_OPEN
+          || previousType == PostgresParser.AS
+          || (previousType == PostgresParser.DOUBLE_COLON
+              && getType.applyAsInt(index - 2) != PostgresParser.PARAMETER)) {
         String schema = Lexemes.getTokenName(tokens.get(index));
         if (STORED_ID.matcher(schema).matches()) {
           throw new SqlException(

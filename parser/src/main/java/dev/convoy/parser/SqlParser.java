@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -117,6 +119,20 @@ public final class SqlParser {
               ? prefix
               : '"' + prefix.replace("\"", "\"\"") + '"';
         });
+  }
+
+  /**
+   * Returns {@code sql} with the text that {@code replacer} returns for the number of a parameter.
+   */
+  public static String replaceParameters(String sql, IntFunction<Optional<String>> replacer) {
+    return replaceRanges(
+        sql,
+        new StatementTokenizer(sql).readParameters(),
+        token -> Interval.of(token.getStartIndex(), token.getStopIndex()),
+        token ->
+            replacer
+                .apply(Lexemes.parseInteger(token.getText().substring(1)))
+                .orElse(token.getText()));
   }
 
   /** Returns whether an identifier or key word of {@code sql} is {@code name}. */

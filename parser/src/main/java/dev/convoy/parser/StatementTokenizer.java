@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonToken;
@@ -58,6 +59,14 @@ final class StatementTokenizer {
     }
     markQueryParentheses(tokens);
     return tokens;
+  }
+
+  /** Returns each reference to a parameter, also those in a list of literals. */
+  List<CommonToken> readParameters() {
+    return Stream.generate(this::readToken)
+        .takeWhile(token -> token.getType() != Token.EOF)
+        .filter(token -> token.getType() == PostgresLexer.PARAMETER)
+        .toList();
   }
 
   /** Returns whether {@code tokens} end between BEGIN ATOMIC and its END. */

@@ -51,7 +51,11 @@ final class BindingContext {
   private static final int MAX_QUERY_COUNT = 20_000;
 
   final Catalog catalog;
-  final SqlFunctionProvider functions;
+  final SqlFunctionProvider sessionFunctions;
+
+  /** Differs from {@link #sessionFunctions} in a function with SET search_path. */
+  SqlFunctionProvider functions;
+
   final Parameters parameters;
   final ExpressionFactory factory;
   final TextNormalizer textNormalizer;
@@ -90,8 +94,8 @@ final class BindingContext {
   final Set<Namespace.Field> scalarFields = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** The calls in FROM of a user's function that returns rows, by identity. */
-  final Set<FromItem.TableFunction> rowFunctions =
-      Collections.newSetFromMap(new IdentityHashMap<>());
+  final IdentityHashMap<FromItem.TableFunction, FunctionDescriptor> rowFunctions =
+      new IdentityHashMap<>();
 
   /** For each {@code *}, its columns among {@link #systemFields}, until a view names them. */
   final List<List<Column>> systemStars = new ArrayList<>();
@@ -179,6 +183,7 @@ final class BindingContext {
     this.policies = policies;
     this.catalog = catalog;
     this.functions = functions;
+    this.sessionFunctions = functions;
     this.parameters = parameters;
     this.textNormalizer = new TextNormalizer(this, evaluation);
     this.factory =
@@ -232,6 +237,17 @@ final class BindingContext {
       return binding.get();
     } finally {
       sequenceCheck = outerCheck;
+    }
+  }
+
+  /** Runs {@code binding} under the search path of the session, also in a function with its own. */
+  <T> T bindWithSessionPath(Supplier<T> binding) {
+    SqlFunctionProvider outerFunctions = functions;
+    functions = sessionFunctions;
+    try {
+      return binding.get();
+    } finally {
+      functions = outerFunctions;
     }
   }
 

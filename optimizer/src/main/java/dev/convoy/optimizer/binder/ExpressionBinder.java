@@ -31,7 +31,6 @@ import dev.convoy.types.numeric.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the value expressions of one clause. */
@@ -305,10 +304,7 @@ final class ExpressionBinder {
     UserTypes types = new UserTypes(context);
     ColumnDescriptor declaration = types.resolveType(typeName);
     Expression converted = bindBaseCast(operand, declaration);
-    ColumnDescriptor source = context.domainValues.get(converted);
-    // As in PostgreSQL, a value of the domain passes, even if it is the NULL of an outer join.
-    boolean hasDomain = source != null && Objects.equals(source.domainId(), declaration.domainId());
-    Expression value = hasDomain ? converted : types.addChecks(converted, declaration);
+    Expression value = types.addChecksUnlessDeclared(converted, converted, declaration);
     // A cast to the base type is omitted, but its result has no domain.
     return new DomainValues(context).withDomain(value, declaration);
   }

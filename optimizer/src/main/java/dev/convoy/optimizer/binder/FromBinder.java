@@ -106,9 +106,13 @@ final class FromBinder {
                 function.alias());
         if (source.namespace().fields().size() == 1
             && function.columnTypes().isEmpty()
-            && !context.rowFunctions.contains(function)) {
+            && !context.rowFunctions.containsKey(function)) {
           context.scalarFields.addAll(source.namespace().fields());
         }
+        Optional.ofNullable(context.rowFunctions.get(function))
+            .filter(_ -> !function.withOrdinality())
+            .flatMap(callee -> ResultTables.findCurrentNames(context, callee))
+            .ifPresent(names -> scope.block().currentNames.put(source.namespace().fields(), names));
         yield source;
       }
       case FromItem.Sample sample -> bindSample(sample, lateralScope);
@@ -466,6 +470,8 @@ final class FromBinder {
         // The cast marks the precision, which covers both sides, as derived.
         mergedValues.set(mergedValues.size() - 1, new Cast(column, column.type(), false));
       }
+      mergedValues.add(
+          new DomainValues(context).withCommonDomain(mergedValues.removeLast(), sides));
     }
     PlanBuilder builder =
         new PlanBuilder(

@@ -26,8 +26,10 @@ import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE FUNCTION, and resolves the function that a DDL statement names. */
@@ -44,10 +46,6 @@ record FunctionBinder(BindingContext context) {
     checkStatement(create.querySql(), parameters.size());
     String path = create.searchPath() != null ? create.searchPath() : create.fallbackSearchPath();
     List<String> schemas = path == null ? context.searchPath.schemas() : NameLists.parseNames(path);
-    if (create.hasStandardBody() && !schemas.contains(QualifiedName.TEMPORARY_SCHEMA)) {
-      // A caller's temporary table must not hide a table of the body.
-      schemas = ImmutableLists.concatenate(schemas, List.of(QualifiedName.TEMPORARY_SCHEMA));
-    }
     List<ColumnDescriptor> results = bindResults(create);
     FunctionDescriptor function =
         new FunctionDescriptor(
@@ -61,12 +59,12 @@ record FunctionBinder(BindingContext context) {
                 create.querySql(),
                 create.isStrict(),
                 create.volatility(),
-                schemas,
+                create.hasStandardBody() ? appendTemporarySchema(schemas) : schemas,
                 create.hasStandardBody() || create.searchPath() != null,
                 null,
                 selectTraits(create, parameters, results)));
     if (create.hasStandardBody()) {
-      function = tryNormalizeBody(function);
+      function = bindStandardBody(create, function);
     }
     if (!(context.catalog.findRelation(function.schema(), function.name()).orElse(null)
         instanceof FunctionDescriptor previous)) {
@@ -75,11 +73,58 @@ record FunctionBinder(BindingContext context) {
     if (!create.orReplace()) {
       throw createDuplicateFailure(function);
     }
-    checkReplacement(
-        refreshResults(previous, hasDependents(previous)),
-        refreshResults(function, hasDependents(previous)));
+    checkReplacement(refreshResults(previous), refreshResults(function));
+    if (hasDependents(previous)) {
+      // The stored callers are bound to the previous result.
+      function = function.withResultOf(previous);
+    }
     checkCapturedCalls(previous, function);
     return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
+  }
+
+  /** A caller's temporary table must not hide a table of a standard body. */
+  private static List<String> appendTemporarySchema(List<String> schemas) {
+    return Stream.concat(schemas.stream(), Stream.of(QualifiedName.TEMPORARY_SCHEMA))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * As in PostgreSQL, the creating session's path resolves the names of a standard body, and its
+   * SET clause applies only during a call. Release 0.3.0 has one path for both, which its backups
+   * state as that clause.
+   */
+  private FunctionDescriptor bindStandardBody(
+      Statement.CreateFunction create, FunctionDescriptor function) {
+    DefinitionRules rules = context.definitionRules;
+    List<String> setSchemas =
+        create.searchPath() == null ? null : NameLists.parseNames(create.searchPath());
+    if (!rules.clusterVersion().isAtLeast(ClusterVersion.V5)
+        || (rules.keepsArgumentCollation()
+            && setSchemas != null
+            && create.fallbackSearchPath() == null)) {
+      return tryNormalizeBody(function).orElse(function);
+    }
+    List<String> schemas =
+        appendTemporarySchema(
+            create.fallbackSearchPath() != null
+                ? NameLists.parseNames(create.fallbackSearchPath())
+                : ImmutableLists.concatenate(
+                    context.searchPath.schemas(),
+                    Objects.requireNonNullElse(setSchemas, List.of())));
+    return tryNormalizeBody(function.withSearchPath(schemas, true))
+        .map(
+            bound -> {
+              FunctionDescriptor.Binding binding = Objects.requireNonNull(bound.body().binding());
+              return bound
+                  .withBody(
+                      bound.body().querySql(),
+                      new FunctionDescriptor.Binding(
+                          binding.references(), binding.dependencies(), schemas))
+                  .withSearchPath(
+                      Objects.requireNonNullElse(setSchemas, List.of()), setSchemas != null);
+            })
+        .orElse(function);
   }
 
   private FunctionDescriptor.@Nullable Traits selectTraits(
@@ -101,21 +146,28 @@ record FunctionBinder(BindingContext context) {
         results.size() == 1
             && !results.getFirst().name().isEmpty()
             && (create.returnsRow() || create.outputs().isEmpty());
-    String resultTable =
-        create.hasStandardBody()
-            ? null
-            : Optional.ofNullable(create.resultTable())
-                .map(QualifiedName::parse)
-                .or(
-                    () ->
-                        findResultTable(create)
-                            .map(table -> new QualifiedName(table.schema(), table.name())))
-                .filter(name -> name.schema() != null && SchemaNames.isUserSchema(name.getSchema()))
-                .map(name -> ObjectKeys.formatName(name.getSchema(), name.name()))
-                .orElse(null);
-    return (hasFixedCollation || returnsRow || resultTable != null)
+    Optional<QualifiedName> resultTable =
+        Optional.ofNullable(create.resultTable())
+            .map(QualifiedName::parse)
+            .or(
+                () ->
+                    findResultTable(create)
+                        .map(table -> new QualifiedName(table.schema(), table.name())))
+            .filter(_ -> !create.hasStandardBody())
+            .filter(name -> name.schema() != null && SchemaNames.isUserSchema(name.getSchema()));
+    return (hasFixedCollation || returnsRow || resultTable.isPresent())
             && rules.clusterVersion().isAtLeast(ClusterVersion.V5)
-        ? new FunctionDescriptor.Traits(hasFixedCollation, returnsRow, resultTable)
+        ? new FunctionDescriptor.Traits(
+            hasFixedCollation,
+            returnsRow,
+            resultTable
+                .map(name -> ObjectKeys.formatName(name.getSchema(), name.name()))
+                .orElse(null),
+            resultTable
+                .flatMap(name -> context.catalog.findRelation(name.getSchema(), name.name()))
+                .filter(RelationDescriptor.Table.class::isInstance)
+                .map(RelationDescriptor::relationId)
+                .orElse(null))
         : null;
   }
 
@@ -123,7 +175,7 @@ record FunctionBinder(BindingContext context) {
    * A body that is invalid or reads a temporary table stays bound by name. An error is raised
    * later, unless check_function_bodies is off.
    */
-  private FunctionDescriptor tryNormalizeBody(FunctionDescriptor function) {
+  private Optional<FunctionDescriptor> tryNormalizeBody(FunctionDescriptor function) {
     Scope scope =
         Scope.createRoot(
             new BindingContext(
@@ -146,8 +198,8 @@ record FunctionBinder(BindingContext context) {
         .filter(
             _ ->
                 scope.context().dependencies.stream()
-                    .noneMatch(name -> name.getSchema().startsWith(QualifiedName.TEMPORARY_SCHEMA)))
-        .orElse(function);
+                    .noneMatch(
+                        name -> name.getSchema().startsWith(QualifiedName.TEMPORARY_SCHEMA)));
   }
 
   private static void checkStatement(String sql, int parameterCount) {
@@ -164,12 +216,16 @@ record FunctionBinder(BindingContext context) {
   }
 
   private void checkReplacement(FunctionDescriptor previous, FunctionDescriptor function) {
+    boolean changesResultTable =
+        Stream.of(previous, function)
+                .flatMap(definition -> ResultTables.findName(context.catalog, definition).stream())
+                .distinct()
+                .count()
+            > 1;
     // Release 0.3.0 has stored the row of a table with one column as a scalar.
-    boolean changesRowResult =
-        previous.returnsRow() != function.returnsRow()
-            && (previous.returnsRow() || hasDependents(previous));
     if (!previous.results().equals(function.results())
-        || changesRowResult
+        || (previous.returnsRow() && !function.returnsRow())
+        || (changesResultTable && hasDependents(previous))
         || previous.returnsSet() != function.returnsSet()) {
       throw createInvalidDefinition("cannot change return type of existing function");
     }
@@ -242,32 +298,12 @@ record FunctionBinder(BindingContext context) {
         .toList();
   }
 
-  /**
-   * Returns {@code function} with the current columns of the table whose rows it returns.
-   *
-   * @param keepsNames whether to ignore a difference in names alone, for a caller whose stored text
-   *     no rename of a column edits
-   */
-  FunctionDescriptor refreshResults(FunctionDescriptor function, boolean keepsNames) {
-    return function
-        .findResultTable()
-        .map(QualifiedName::parse)
-        .filter(
-            name ->
-                StoredViews.tryBinding(
-                        () -> SqlParser.containsName(function.body().querySql(), name.name()))
-                    .orElse(false))
-        .flatMap(name -> context.catalog.findTable(name.getSchema(), name.name()))
-        .filter(table -> !table.columns().isEmpty())
+  /** Returns {@code function} with the current columns of the table whose rows it returns. */
+  FunctionDescriptor refreshResults(FunctionDescriptor function) {
+    return ResultTables.findTable(context, function)
         .map(FunctionBinder::listResults)
-        .filter(results -> !keepsNames || !haveEqualTypes(results, function.results()))
         .map(function::withResults)
         .orElse(function);
-  }
-
-  private static boolean haveEqualTypes(List<ColumnDescriptor> left, List<ColumnDescriptor> right) {
-    return Lists.transform(left, ColumnDescriptor::type)
-        .equals(Lists.transform(right, ColumnDescriptor::type));
   }
 
   private ColumnDescriptor bindParameter(ColumnDefinition parameter) {

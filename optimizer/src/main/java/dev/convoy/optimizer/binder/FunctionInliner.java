@@ -14,6 +14,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -143,7 +144,7 @@ record FunctionInliner(Scope scope) {
     }
     FunctionDescriptor function = call.function();
     if (function.returnsRow()) {
-      context.rowFunctions.add(item);
+      context.rowFunctions.put(item, function);
     }
     List<String> names =
         function.results().stream()
@@ -164,37 +165,43 @@ record FunctionInliner(Scope scope) {
           scope.block().setCalls.addCall("unnest", List.of(array), array.type().getScalarType());
       Column ordinality = context.ids.createColumn("ordinality", SqlType.BIGINT);
       scope.block().setCalls.addToPlan(builder, ordinality);
+      // The order keeps the ordinality in a projected plan.
+      Relation elements =
+          ResultTables.bindColumns(
+              context,
+              function,
+              new Relation(
+                  builder.getPlan(),
+                  names,
+                  List.of(
+                      new DomainValues(context).withDomain(element, function.results().getFirst())),
+                  List.of(new SortKey(ordinality, false, false))));
       return new Relation(
-          builder.getPlan(),
-          List.of(names.getFirst(), ordinality.name()),
-          List.of(
-              new DomainValues(context).withDomain(element, function.results().getFirst()),
-              ordinality),
+          elements.plan(),
+          List.of(elements.names().getFirst(), ordinality.name()),
+          List.of(elements.values().getFirst(), ordinality),
           List.of());
     }
     FunctionInvocation prepared =
         new FunctionInvocation(
-            function,
-            call.arguments().stream()
-                .map(
-                    argument ->
-                        new DomainValues(context)
-                            .copyDomain(builder.prepareExpression(argument), argument))
-                .toList());
+            function, call.arguments().stream().map(builder::prepareExpression).toList());
     Relation rows = bindTable(prepared);
     boolean needsJoin =
         !function.returnsSet()
             || call.arguments().stream().anyMatch(context.deferredValues::containsDeferredValue);
-    return new Relation(
-        needsJoin
-            ? new LogicalJoinBuilder(context, builder.getPlan(), rows.plan())
-                .createJoin(
-                    function.returnsSet() ? FromItem.JoinType.INNER : FromItem.JoinType.LEFT,
-                    Constant.TRUE)
-            : rows.plan(),
-        names,
-        rows.values(),
-        rows.order());
+    return ResultTables.bindColumns(
+        context,
+        function,
+        new Relation(
+            needsJoin
+                ? new LogicalJoinBuilder(context, builder.getPlan(), rows.plan())
+                    .createJoin(
+                        function.returnsSet() ? FromItem.JoinType.INNER : FromItem.JoinType.LEFT,
+                        Constant.TRUE)
+                : rows.plan(),
+            names,
+            rows.values(),
+            rows.order()));
   }
 
   void checkBody(FunctionInvocation call) {
@@ -233,7 +240,7 @@ record FunctionInliner(Scope scope) {
           return function.withBody(
               sql,
               new FunctionDescriptor.Binding(
-                  dependencies.listReferences(), dependencies.listDependencies()));
+                  dependencies.listReferences(), dependencies.listDependencies(), null));
         });
   }
 
@@ -292,13 +299,14 @@ record FunctionInliner(Scope scope) {
       throw createMismatch(function, value.type() + " instead of " + result.type());
     }
     return new UserTypes(scope.context())
-        .addChecks(
+        .addChecksUnlessDeclared(
             scope
                 .context()
                 .coerce(
                     value,
                     call.inheritCollation(result.type().inheritCollation(value.type())),
                     CoercionContext.ASSIGNMENT),
+            value,
             result);
   }
 
@@ -365,7 +373,10 @@ record FunctionInliner(Scope scope) {
           "the recursive call of function " + function.functionName());
     }
     // The names of a standard body are resolved once, for all roles.
-    boolean expandsUser = function.body().binding() == null && !context.skipsFunctionBodies;
+    boolean expandsUser =
+        (function.body().binding() == null || function.setsSearchPath())
+            && !context.skipsFunctionBodies;
+    SqlFunctionProvider outerFunctions = context.functions;
     SearchPath outerPath = context.searchPath;
     ViewDescriptor outerView = context.enclosingView;
     ViewDescriptor outerReadingView = context.readingView;
@@ -377,6 +388,10 @@ record FunctionInliner(Scope scope) {
             .distinct()
             .toList();
     context.searchPath = new SearchPath(schemas);
+    if (function.setsSearchPath() && !context.skipsFunctionBodies) {
+      context.functions =
+          context.sessionFunctions.withSearchPath(function.body().searchedSchemas());
+    }
     context.enclosingView = null;
     context.readingView = null;
     context.enclosingFunctions.add(function);
@@ -395,6 +410,7 @@ record FunctionInliner(Scope scope) {
     context.enclosingView = outerView;
     context.readingView = outerReadingView;
     context.searchPath = outerPath;
+    context.functions = outerFunctions;
     return result;
   }
 }

@@ -37,7 +37,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
   /** Returns a call whose arguments are new columns. */
   static FunctionInvocation createWithColumns(BindingContext context, FunctionDescriptor function) {
     return new FunctionInvocation(
-        new FunctionBinder(context).refreshResults(function, false),
+        new FunctionBinder(context).refreshResults(function),
         function.parameters().stream()
             .<Expression>map(
                 parameter ->
@@ -145,9 +145,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     if (index < 0) {
       return null;
     }
-    FunctionDescriptor function =
-        new FunctionBinder(context)
-            .refreshResults(candidates.get(index), context.textNormalizer.isDefinitionText());
+    FunctionDescriptor function = new FunctionBinder(context).refreshResults(candidates.get(index));
     if (call.signature() != null
         && !context.storesIds()
         && needsSignature(context.catalog, function)) {
@@ -188,7 +186,8 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
           new DomainValues(context)
               .withDomain(
                   context.deferredValues.shareValue(
-                      new UserTypes(context).addChecks(context.coerce(value, type), parameter)),
+                      new UserTypes(context)
+                          .addChecksUnlessDeclared(context.coerce(value, type), value, parameter)),
                   parameter));
     }
     return new FunctionInvocation(function, values);

@@ -176,10 +176,10 @@ final class PlanBuilder {
 
   /**
    * Adds the deferred values that {@code expression} reads. Returns an equivalent expression over
-   * the plan's columns.
+   * the plan's columns, with the same domain.
    */
   Expression prepareExpression(Expression expression) {
-    return prepare(expression, Constant.TRUE);
+    return new DomainValues(context).copyDomain(prepare(expression, Constant.TRUE), expression);
   }
 
   /**

@@ -5,6 +5,8 @@ import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.FunctionDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -47,6 +49,13 @@ final class PolicyDependencies {
           "WITH, *, NATURAL, JOIN USING or a column alias list in a policy expression");
     }
     addRelation(new QualifiedName(table.schema(), table.name()));
+    ObjectReferences.listNames(sql).stream()
+        .flatMap(name -> name.listObjects(context.catalog).stream())
+        .filter(FunctionDescriptor.class::isInstance)
+        .flatMap(
+            function ->
+                ResultTables.findName(context.catalog, (FunctionDescriptor) function).stream())
+        .forEach(this::addRelation);
     return SqlParser.replaceRelationNames(
             QUERY_PREFIX + sql,
             written -> {

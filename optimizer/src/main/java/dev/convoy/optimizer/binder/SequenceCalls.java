@@ -89,11 +89,14 @@ record SequenceCalls(BindingContext context) {
   }
 
   private Expression convertToName(Expression value) {
-    boolean isText = TypeCoercion.isString(value.type());
-    return context.coerce(
-        isText ? value : context.coerce(value, SqlType.of(TypeKind.REGCLASS)),
-        SqlType.TEXT,
-        CoercionContext.EXPLICIT);
+    boolean hasSessionPath = context.functions.equals(context.sessionFunctions);
+    Expression sequence =
+        TypeCoercion.isString(value.type()) && hasSessionPath
+            ? value
+            : context.coerce(value, SqlType.of(TypeKind.REGCLASS));
+    // The session resolves the resulting name.
+    return context.bindWithSessionPath(
+        () -> context.coerce(sequence, SqlType.TEXT, CoercionContext.EXPLICIT));
   }
 
   /** Returns the default {@code sql} with the spelling of {@link SequenceReferences}. */

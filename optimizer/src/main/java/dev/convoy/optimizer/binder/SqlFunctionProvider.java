@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.format.ObjectNames;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ public interface SqlFunctionProvider {
     return null;
   }
 
+  /** Returns the provider for the body of a function with SET search_path = {@code schemas}. */
+  default SqlFunctionProvider withSearchPath(List<String> schemas) {
+    return this;
+  }
+
   /** Returns the names that casts from and to types such as regclass use. */
   default ObjectNames getObjectNames() {
     return ObjectNames.NONE;
@@ -28,7 +34,7 @@ public interface SqlFunctionProvider {
 
   /**
    * Returns the text of the custom parameter {@code name}, which is NULL if it is undefined.
-   * Returns null for other parameters.
+   * Returns null for other parameters, unless a function's SET clause overrides the session's.
    */
   default @Nullable Expression findSetting(String name) {
     return null;

@@ -177,14 +177,16 @@ public final class StoredViews {
   void checkAddedColumn(RelationDescriptor relation) {
     new DependencyGraph(catalog)
         .findRelations(catalog.listDependentIds(relation.relationId())).stream()
-            .flatMap(
-                dependent ->
-                    (dependent instanceof FunctionDescriptor function
-                            ? function.findBoundBody()
-                            : dependent.findQuery())
-                        .stream())
+            .flatMap(dependent -> findText(dependent).stream())
             .map(view -> new ViewFormatter(new ViewNames(catalog, view), SearchPath.DEFAULT))
             .forEach(formatter -> formatter.checkAddedColumn(relation.relationId()));
+  }
+
+  /** Returns the query of a view or materialized view, or the bound body of a function. */
+  static Optional<ViewDescriptor> findText(RelationDescriptor object) {
+    return object instanceof FunctionDescriptor function
+        ? function.findBoundBody()
+        : object.findQuery();
   }
 
   /**
@@ -253,6 +255,9 @@ public final class StoredViews {
       Stream.of(
               catalog.findRelation(ObjectKind.NO_SCHEMA, object.schema()).stream().toList(),
               used,
+              object instanceof FunctionDescriptor function
+                  ? ResultTables.findRelation(catalog, function).stream().toList()
+                  : List.<RelationDescriptor>of(),
               object.findQuery().isEmpty() || used.isEmpty()
                   ? List.<RelationDescriptor>of()
                   : listReadRelations(object))

@@ -317,11 +317,6 @@ final class TextNormalizer {
     return isStoredText;
   }
 
-  /** Returns whether the current text is stored, or is being normalized to be stored with ids. */
-  boolean isDefinitionText() {
-    return isStoredText || (isRecording && writesIds);
-  }
-
   /** As {@link #bindOtherText}, unless {@link #makeAbsolute} is binding that very text. */
   <T> T bindDefinition(Supplier<T> binding) {
     return isRecording ? binding.get() : bindOtherText(binding);

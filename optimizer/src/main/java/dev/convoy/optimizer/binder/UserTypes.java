@@ -27,6 +27,7 @@ import dev.convoy.types.function.UserTypeFunctions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -172,6 +173,19 @@ record UserTypes(BindingContext context) {
                 "CASE WHEN (SELECT count(element::%s) FROM unnest($1) AS element) >= 0 THEN $1 END"
                     .formatted(ObjectReferences.Name.of(domain).toSql())),
             List.of(value));
+  }
+
+  /**
+   * As {@link #addChecks}, unless {@code source}, from which {@code value} was converted, has that
+   * domain. As in PostgreSQL, such a value passes, even if it is the NULL of an outer join.
+   */
+  Expression addChecksUnlessDeclared(
+      Expression value, Expression source, ColumnDescriptor declaration) {
+    ColumnDescriptor sourceDeclaration = context.domainValues.get(source);
+    return sourceDeclaration != null
+            && Objects.equals(sourceDeclaration.domainId(), declaration.domainId())
+        ? value
+        : addChecks(value, declaration);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.RelationChange;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
@@ -25,9 +26,10 @@ final class ViewDependencies {
 
   /**
    * {@code values} are the columns of {@code relation} in one FROM item, by ordinal; a literal has
-   * none.
+   * none. {@code key} is the name by which the text finds the relation.
    */
-  private record Reference(RelationDescriptor relation, List<Expression> values) {}
+  private record Reference(
+      QualifiedName key, RelationDescriptor relation, List<Expression> values) {}
 
   private ViewDependencies(BindingContext context, @Nullable ViewDescriptor view) {
     this.context = context;
@@ -59,12 +61,17 @@ final class ViewDependencies {
   /** For a regclass literal. */
   void addLiteral(QualifiedName name) {
     if (isOwnText()) {
-      addValues(name, List.of());
+      addValues(name, name, List.of());
     }
   }
 
   /** Returns what the query must read in place of {@code bound}, the table or view {@code name}. */
   Relation addReference(QualifiedName name, Relation bound) {
+    return addReference(name, name, bound);
+  }
+
+  /** As above, for a relation that the stored text finds by {@code key}. */
+  Relation addReference(QualifiedName key, QualifiedName name, Relation bound) {
     if (!isOwnText()) {
       return bound;
     }
@@ -72,15 +79,15 @@ final class ViewDependencies {
     context.columnReads.reportReads();
     // The query of a view that is read has used the columns that it passes on.
     projected.getColumns().forEach(context.usedColumns::remove);
-    addValues(name, projected.values());
+    addValues(key, name, projected.values());
     return projected;
   }
 
-  private void addValues(QualifiedName name, List<Expression> values) {
+  private void addValues(QualifiedName key, QualifiedName name, List<Expression> values) {
     context
         .catalog
         .findRelation(name.getSchema(), name.name())
-        .ifPresent(relation -> references.add(new Reference(relation, values)));
+        .ifPresent(relation -> references.add(new Reference(key, relation, values)));
   }
 
   List<RelationDescriptor.Dependency> listDependencies() {
@@ -104,8 +111,12 @@ final class ViewDependencies {
 
   List<RelationReference> listReferences() {
     return references.stream()
-        .map(Reference::relation)
-        .map(RelationReference::of)
+        .map(
+            reference ->
+                reference.key().name().equals(RelationChange.FUNCTION_RESULT_NAME)
+                    ? RelationReference.of(reference.relation())
+                        .withName(reference.key().getSchema(), reference.key().name())
+                    : RelationReference.of(reference.relation()))
         .distinct()
         .toList();
   }

@@ -3,8 +3,11 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.parser.QueryRenamer;
 import dev.convoy.parser.RelationChange;
 import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.plan.catalog.CallSignatures;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
@@ -20,7 +23,24 @@ record ViewFormatter(ViewNames names, SearchPath searchPath) {
     if (isTextCurrent()) {
       return names.view().querySql();
     }
-    return rewriteQuery(this::findChange);
+    if (names.view().references().stream()
+        .noneMatch(reference -> reference.name().equals(RelationChange.FUNCTION_RESULT_NAME))) {
+      return rewriteQuery(this::findChange);
+    }
+    // Only the stored text has the ids by which a call refers to its result table.
+    Catalog catalog = names.catalog();
+    ViewDescriptor stored =
+        catalog
+            .findRelation(names.view().schema(), names.view().name())
+            .flatMap(StoredViews::findText)
+            .orElseThrow();
+    String sql =
+        new ViewFormatter(new ViewNames(catalog, stored), searchPath)
+            .rewriteQuery(this::findChange);
+    boolean hasSignatures =
+        !CallSignatures.removeClauses(names.view().querySql()).equals(names.view().querySql());
+    return TextNormalizer.qualifyBuiltInCalls(
+        catalog, StoredViews.replaceIds(catalog, sql, hasSignatures));
   }
 
   /** Raises 0A000 if the view could not be printed once {@code relationId} has one more column. */

@@ -5,6 +5,7 @@ import dev.convoy.types.Tag;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.io.Appended;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ public record FunctionDescriptor(
     boolean returnsSet,
     Body body)
     implements RelationDescriptor.TypeOrFunction {
+  private static final Traits NO_TRAITS = new Traits(false, false, null, null);
+
   /**
    * What CREATE OR REPLACE may change freely.
    *
@@ -50,12 +53,39 @@ public record FunctionDescriptor(
    *
    * @param hasFixedCollation whether the parameters have the collation of their type in the body
    * @param returnsRow whether the only result column is a field of a row
-   * @param resultTable the qualified name of the table whose rows a quoted body returns. As the
-   *     names in that body, it is looked up at each call.
+   * @param resultTable the qualified name that the table whose rows a quoted body returns had when
+   *     the function was created
+   * @param resultTableId the relation id of that table, if it existed then
    */
   @Tag("FunctionTraits")
   public record Traits(
-      boolean hasFixedCollation, boolean returnsRow, @Nullable String resultTable) {}
+      boolean hasFixedCollation,
+      boolean returnsRow,
+      @Nullable String resultTable,
+      @Appended @Nullable Long resultTableId) {}
+
+  /** Returns this function with the result columns, and the traits of them, of {@code other}. */
+  public FunctionDescriptor withResultOf(FunctionDescriptor other) {
+    Traits result = Objects.requireNonNullElse(other.body.traits(), NO_TRAITS);
+    Traits traits =
+        new Traits(
+            hasFixedCollation(), result.returnsRow(), result.resultTable(), result.resultTableId());
+    return new FunctionDescriptor(
+        relationId,
+        schema,
+        functionName,
+        parameters,
+        other.results,
+        returnsSet,
+        new Body(
+            body.querySql(),
+            body.isStrict(),
+            body.volatility(),
+            body.searchedSchemas(),
+            body.hasFixedPath(),
+            body.binding(),
+            traits.equals(NO_TRAITS) ? null : traits));
+  }
 
   public Optional<String> findResultTable() {
     return Optional.ofNullable(body.traits()).map(Traits::resultTable);
@@ -72,12 +102,52 @@ public record FunctionDescriptor(
 
   /** Returns whether a result is a row, as opposed to a scalar. */
   public boolean returnsRow() {
-    return results.size() > 1 || (body.traits() != null && body.traits().returnsRow());
+    return results.size() > 1
+        || (body.traits() != null
+            && (body.traits().returnsRow() || body.traits().resultTable() != null));
   }
 
-  /** What the names in a body denote, as for the query of a view. */
+  /**
+   * What the names in a body denote, as for the query of a view.
+   *
+   * @param searchedSchemas the path by which they were resolved. It is null for a body of release
+   *     0.3.0, which has one path for its names and for the functions that it calls.
+   */
   @Tag("FunctionBinding")
-  public record Binding(List<RelationReference> references, List<Dependency> dependencies) {}
+  public record Binding(
+      List<RelationReference> references,
+      List<Dependency> dependencies,
+      @Appended @Nullable List<String> searchedSchemas) {}
+
+  /**
+   * Returns the path of the names in a standard body, if it is stored apart from the SET clause.
+   */
+  public Optional<List<String>> findBindingPath() {
+    return Optional.ofNullable(body.binding()).map(Binding::searchedSchemas);
+  }
+
+  /** Returns whether {@link Body#searchedSchemas} is known to be the value of a SET clause. */
+  public boolean setsSearchPath() {
+    return body.hasFixedPath() && (body.binding() == null || findBindingPath().isPresent());
+  }
+
+  public FunctionDescriptor withSearchPath(List<String> schemas, boolean isFixed) {
+    return new FunctionDescriptor(
+        relationId,
+        schema,
+        functionName,
+        parameters,
+        results,
+        returnsSet,
+        new Body(
+            body.querySql(),
+            body.isStrict(),
+            body.volatility(),
+            schemas,
+            isFixed,
+            body.binding(),
+            body.traits()));
+  }
 
   public FunctionDescriptor withBody(String querySql, @Nullable Binding binding) {
     return new FunctionDescriptor(
@@ -107,7 +177,7 @@ public record FunctionDescriptor(
                     name(),
                     List.of(),
                     body.querySql(),
-                    body.searchedSchemas(),
+                    findBindingPath().orElse(body.searchedSchemas()),
                     binding.references(),
                     false));
   }

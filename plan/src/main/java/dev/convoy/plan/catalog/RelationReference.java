@@ -5,6 +5,7 @@ import java.util.List;
 
 /**
  * The names that a relation and all its columns had when a stored text was bound, and their ids.
+ * The result table of a function has an empty name, and the qualifier of the call as its schema.
  */
 @Tag("RelationReference")
 public record RelationReference(
@@ -20,5 +21,9 @@ public record RelationReference(
         relation.relationId(),
         relation.columnNames(),
         relation.columnIds());
+  }
+
+  public RelationReference withName(String newSchema, String newName) {
+    return new RelationReference(newSchema, newName, relationId, columnNames, columnIds);
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.optimizer.binder.StatementDescription;
@@ -17,11 +18,13 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +41,8 @@ public final class PreparedQuery {
   private Map<Integer, ColumnDescriptor> inferredDomains = Map.of();
   private @Nullable ResultColumns describedColumns;
   private @Nullable EvaluationContext definitionContext;
-  private String definitionPath = "";
-  private String rewritingRole = "";
+  private @Nullable Settings definitionSettings;
+  private @Nullable ParsedStatement withDomainCasts;
   private @Nullable ParsedStatement withAbsoluteLiterals;
 
   /**
@@ -148,34 +151,66 @@ public final class PreparedQuery {
   /** Gives the statement's time literals their values in the present state of {@code session}. */
   public void setDefinitionContext(Session session) {
     definitionContext = session.getFormatContext();
-    definitionPath = session.getSettings().getValue(Setting.SEARCH_PATH);
+    definitionSettings = session.getSettings();
     withAbsoluteLiterals = null;
   }
 
   /**
    * Returns the statement to bind in {@code session}. If it was prepared in another time zone,
    * {@code literalFixer} rewrites it for the context of its definition. As in PostgreSQL, a change
-   * of the search path defines it again.
+   * of the searched schemas defines it again.
    */
   ParsedStatement getStatementForZone(
-      Session session, Function<EvaluationContext, ParsedStatement> literalFixer) {
+      Session session,
+      BiPredicate<Settings, Settings> hasEqualSearchPaths,
+      Function<EvaluationContext, ParsedStatement> literalFixer) {
     Settings settings = session.getSettings();
-    if (definitionContext != null
-        && !definitionPath.equals(settings.getValue(Setting.SEARCH_PATH))) {
-      setDefinitionContext(session);
+    if (definitionContext == null || definitionSettings == null || !isAnalyzedAtParse()) {
+      return requireNonNullElse(withDomainCasts, parsed);
     }
-    // The rewritten text names the schemas that the role has found.
-    if (!rewritingRole.equals(settings.getValue(Setting.ROLE))) {
-      rewritingRole = settings.getValue(Setting.ROLE);
+    boolean isSameZone = definitionContext.timeZone().equals(settings.getValue(Setting.TIME_ZONE));
+    if (differsIn(Setting.SEARCH_PATH, definitionSettings, settings)
+        || differsIn(Setting.ROLE, definitionSettings, settings)) {
+      if (isSameZone || !hasEqualSearchPaths.test(definitionSettings, settings)) {
+        setDefinitionContext(session);
+        isSameZone = true;
+      }
+      definitionSettings = settings;
+      // The rewritten text names the schemas that the role has found.
       withAbsoluteLiterals = null;
     }
-    if (withAbsoluteLiterals == null
-        && definitionContext != null
-        && isAnalyzedAtParse()
-        && !definitionContext.timeZone().equals(settings.getValue(Setting.TIME_ZONE))) {
+    if (withAbsoluteLiterals == null && !isSameZone) {
       withAbsoluteLiterals = literalFixer.apply(definitionContext);
     }
-    return requireNonNullElse(withAbsoluteLiterals, parsed);
+    return requireNonNullElse(withAbsoluteLiterals, requireNonNullElse(withDomainCasts, parsed));
+  }
+
+  private static boolean differsIn(Setting setting, Settings first, Settings second) {
+    return !first.getValue(setting).equals(second.getValue(setting));
+  }
+
+  /**
+   * Returns the statement in which the parameters have their domains. {@code castAdder} receives
+   * their declarations by index, once for each result of type inference.
+   */
+  ParsedStatement getStatementWithDomains(
+      Function<Map<Integer, ColumnDescriptor>, ParsedStatement> castAdder) {
+    if (withDomainCasts == null) {
+      Map<Integer, ColumnDescriptor> domains = new HashMap<>();
+      for (int index = 0; index < parameterCount; index++) {
+        int key = index;
+        // The only reference to a parameter with an inferred domain is converted to it already.
+        (hasRepeatedParameter
+                ? findDomainDeclaration(index)
+                : declaredParameters.findDomainDeclaration(index))
+            .ifPresent(declaration -> domains.put(key, declaration));
+      }
+      withDomainCasts =
+          domains.isEmpty() || !isAnalyzedAtParse()
+              ? requireNonNull(parsed)
+              : castAdder.apply(domains);
+    }
+    return withDomainCasts;
   }
 
   public List<SqlType> getParameterTypes() {
@@ -189,8 +224,10 @@ public final class PreparedQuery {
   void setParameterTypes(StatementDescription description) {
     parameterTypes = description.parameterTypes();
     // Only the first description infers types.
-    if (inferredDomains.isEmpty()) {
+    if (inferredDomains.isEmpty() && !description.inferredDomains().isEmpty()) {
       inferredDomains = description.inferredDomains();
+      withDomainCasts = null;
+      withAbsoluteLiterals = null;
     }
   }
 

@@ -2,6 +2,8 @@ package dev.convoy.server.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.optimizer.binder.DomainParameters;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -17,7 +19,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs PREPARE and DEALLOCATE, and resolves EXECUTE. */
-record PreparedStatementRunner(Session session, SessionObjects objects) {
+record PreparedStatementRunner(
+    Session session, SessionObjects objects, StatementContexts contexts) {
   void prepareStatement(Statement.Prepare prepare, ParsedStatement parsed) {
     PreparedQuery query =
         new PreparedQuery(
@@ -44,7 +47,24 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
 
   /** Returns the statement of {@code query}, whose time literals ignore a later SET TIME ZONE. */
   ParsedStatement getExecutableStatement(PreparedQuery query) {
-    return query.getStatementForZone(session, context -> makeLiteralsAbsolute(query, context));
+    ParsedStatement parsed = getStatementWithDomains(query);
+    return query.getStatementForZone(
+        session,
+        contexts::haveEqualSearchPaths,
+        context -> makeLiteralsAbsolute(query, parsed.sql(), context));
+  }
+
+  /** See {@link DomainParameters}. */
+  ParsedStatement getStatementWithDomains(PreparedQuery query) {
+    return query.getStatementWithDomains(
+        domains -> {
+          ParsedStatement parsed = requireNonNull(query.getParsed());
+          try (Snapshot snapshot = contexts.acquireCatalogSnapshot()) {
+            return DomainParameters.addCasts(snapshot.getCatalog(), parsed, domains)
+                .map(this::parsePreparedText)
+                .orElse(parsed);
+          }
+        });
   }
 
   /** Returns the parameters of {@code portal}, whose times ignore a SET TIME ZONE after Bind. */
@@ -69,9 +89,10 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
         .toList();
   }
 
-  private ParsedStatement makeLiteralsAbsolute(PreparedQuery query, EvaluationContext context) {
+  private ParsedStatement makeLiteralsAbsolute(
+      PreparedQuery query, String sql, EvaluationContext context) {
     // The offsets of literals must refer to this statement's text, not to a whole query message.
-    ParsedStatement parsed = parsePreparedText(requireNonNull(query.getParsed()).sql());
+    ParsedStatement parsed = parsePreparedText(sql);
     if (!(getInnermostStatement(parsed.statement()) instanceof Statement.Bindable statement)) {
       return parsed;
     }

@@ -90,7 +90,7 @@ public final class Session implements AutoCloseable {
     controlRunner =
         new ControlStatementRunner(
             transactions, settings, client, this::isSuperuser, this::readCurrentRole);
-    preparedRunner = new PreparedStatementRunner(this, objects);
+    preparedRunner = new PreparedStatementRunner(this, objects, contexts);
     cursorRunner = new CursorRunner(this, objects, transactions);
     writeSets =
         new WriteSetRunner(
@@ -217,9 +217,19 @@ public final class Session implements AutoCloseable {
     Optional<ResultColumns> columns =
         parsed == null
             ? Optional.empty()
-            : callInCommand(parsed.sql(), () -> describeStatement(parsed.statement(), query));
+            : callInCommand(parsed.sql(), () -> describeWithDomains(query));
     columns.ifPresent(query::recordDescription);
     return columns.map(query::withDescribedOids);
+  }
+
+  /** A domain that the first description infers can select other overloads. */
+  private Optional<ResultColumns> describeWithDomains(PreparedQuery query) {
+    ParsedStatement declared = preparedRunner.getStatementWithDomains(query);
+    Optional<ResultColumns> columns = describeStatement(declared.statement(), query);
+    ParsedStatement inferred = preparedRunner.getStatementWithDomains(query);
+    return inferred.sql().equals(declared.sql())
+        ? columns
+        : describeStatement(inferred.statement(), query);
   }
 
   /** Returns the result columns of {@code portal}. */

@@ -12,6 +12,7 @@ import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.StatementContext;
@@ -62,11 +63,7 @@ record StatementContexts(
   }
 
   <T> T withBinder(EvaluationContext evaluation, Function<Binder, T> action) {
-    int snapshotId = getRetainedSnapshotId();
-    try (Snapshot snapshot =
-        snapshotId == 0
-            ? transactions.acquireCatalogSnapshot()
-            : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId)) {
+    try (Snapshot snapshot = acquireCatalogSnapshot()) {
       Authorizer authorizer =
           Authorizer.createForSnapshot(
               snapshot, activity.getLoginRole(), transactions.getSettings());
@@ -81,6 +78,26 @@ record StatementContexts(
               authorizer::checkUsage,
               DefinitionRules.DEFAULT));
     }
+  }
+
+  /** Returns whether a session searches the same schemas under both settings. */
+  boolean haveEqualSearchPaths(Settings first, Settings second) {
+    try (Snapshot snapshot = acquireCatalogSnapshot()) {
+      return resolveSearchPath(snapshot, first).equals(resolveSearchPath(snapshot, second));
+    }
+  }
+
+  private SearchPath resolveSearchPath(Snapshot snapshot, Settings settings) {
+    return Authorizer.createForSnapshot(snapshot, activity.getLoginRole(), settings)
+        .resolveSearchPath(settings.getValue(Setting.SEARCH_PATH));
+  }
+
+  /** Takes the snapshot in which a statement is described, which the caller closes. */
+  Snapshot acquireCatalogSnapshot() {
+    int snapshotId = getRetainedSnapshotId();
+    return snapshotId == 0
+        ? transactions.acquireCatalogSnapshot()
+        : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId);
   }
 
   StatementContext createContext(Snapshot snapshot, Authorizer authorizer, StatementTrace trace) {

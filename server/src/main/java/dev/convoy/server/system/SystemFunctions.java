@@ -7,12 +7,14 @@ import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.format.Strings;
+import dev.convoy.types.function.StringFunctions;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +24,18 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The functions that depend on the session or the catalog, each defined by a SQL expression. */
+/**
+ * The functions that depend on the session or the catalog, each defined by a SQL expression.
+ *
+ * @param overridingPath the value of search_path in the body of a function that sets it
+ */
 public record SystemFunctions(
     SessionActivity session,
     Settings settings,
+    Snapshot snapshot,
     Supplier<SearchPath> searchPath,
-    ObjectNames objectNames)
+    ObjectNames objectNames,
+    @Nullable String overridingPath)
     implements SqlFunctionProvider {
   private static final Map<SystemScripts.FunctionKey, SqlFunction> FUNCTIONS =
       SystemScripts.readFunctions();
@@ -37,12 +45,25 @@ public record SystemFunctions(
       Settings settings,
       Snapshot snapshot,
       Supplier<SearchPath> searchPath) {
-    this(
-        session,
-        settings,
-        searchPath,
-        new CatalogNames(
-            snapshot, session.getTemporarySchema(), () -> searchPath.get().listSearchedSchemas()));
+    this(session, settings, snapshot, searchPath, createNames(session, snapshot, searchPath), null);
+  }
+
+  private static ObjectNames createNames(
+      SessionActivity session, Snapshot snapshot, Supplier<SearchPath> searchPath) {
+    return new CatalogNames(
+        snapshot, session.getTemporarySchema(), () -> searchPath.get().listSearchedSchemas());
+  }
+
+  @Override
+  public SqlFunctionProvider withSearchPath(List<String> schemas) {
+    String value =
+        schemas.stream().map(StringFunctions::quoteIdentifier).collect(Collectors.joining(", "));
+    Supplier<SearchPath> path =
+        () ->
+            Authorizer.createForSnapshot(snapshot, session.getLoginRole(), settings)
+                .resolveSearchPath(value);
+    return new SystemFunctions(
+        session, settings, snapshot, path, createNames(session, snapshot, path), value);
   }
 
   @Override
@@ -59,6 +80,9 @@ public record SystemFunctions(
 
   @Override
   public @Nullable Expression findSetting(String name) {
+    if (overridingPath != null && name.equalsIgnoreCase(Setting.SEARCH_PATH.getParameterName())) {
+      return new Constant(SqlType.TEXT, overridingPath);
+    }
     return Settings.isCustomName(name)
         ? new Constant(SqlType.TEXT, settings.findCustomValue(name).orElse(null))
         : null;

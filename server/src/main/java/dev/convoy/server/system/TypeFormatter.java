@@ -1,5 +1,6 @@
 package dev.convoy.server.system;
 
+import dev.convoy.optimizer.binder.ResultTables;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.parser.syntax.Statement;
@@ -13,8 +14,10 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.types.Collation;
 import dev.convoy.types.EnumType;
+import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.function.StringFunctions;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Formats the user's types and functions as SQL. */
@@ -83,23 +86,23 @@ record TypeFormatter(Catalog catalog) {
             formatResult(function),
             body.volatility(),
             body.isStrict() ? " STRICT" : "",
-            formatSearchPath(body) + formatTraits(function, isRestored),
+            formatSearchPath(function) + formatTraits(function, isRestored),
             function
                 .findBoundBody()
                 .map(query -> "BEGIN ATOMIC " + StoredViews.formatBody(catalog, query) + "; END")
                 .orElseGet(() -> "AS " + SchemaFormatter.quoteLiteral(body.querySql())));
   }
 
-  private static String formatTraits(FunctionDescriptor function, boolean isRestored) {
+  private String formatTraits(FunctionDescriptor function, boolean isRestored) {
     return (function.hasFixedCollation() && (isRestored || function.body().binding() == null)
             ? " SET " + Statement.CreateFunction.ARGUMENT_COLLATION_SETTING + " = off"
             : "")
         + (function.returnsRow() && function.results().size() == 1
             ? " SET " + Statement.CreateFunction.ROW_RESULT_SETTING + " = on"
             : "")
-        + function
-            .findResultTable()
+        + ResultTables.findName(catalog, function)
             .filter(_ -> isRestored)
+            .map(name -> ObjectKeys.formatName(name.getSchema(), name.name()))
             .map(
                 name ->
                     " SET "
@@ -110,16 +113,33 @@ record TypeFormatter(Catalog catalog) {
   }
 
   /** The path of the definition must also apply where the function is restored. */
-  private static String formatSearchPath(FunctionDescriptor.Body body) {
-    if (!body.hasFixedPath() && SearchPath.DEFAULT.schemas().containsAll(body.searchedSchemas())) {
-      return "";
-    }
+  private static String formatSearchPath(FunctionDescriptor function) {
+    FunctionDescriptor.Body body = function.body();
+    Optional<List<String>> fallbackPath =
+        function
+            .findBindingPath()
+            .or(
+                () ->
+                    Optional.of(body.searchedSchemas())
+                        .filter(
+                            schemas ->
+                                !body.hasFixedPath()
+                                    && !SearchPath.DEFAULT.schemas().containsAll(schemas)));
+    return (body.hasFixedPath() ? formatPathSetting("search_path", body.searchedSchemas()) : "")
+        + fallbackPath
+            .map(
+                schemas ->
+                    formatPathSetting(Statement.CreateFunction.FALLBACK_PATH_SETTING, schemas))
+            .orElse("");
+  }
+
+  private static String formatPathSetting(String name, List<String> schemas) {
     return " SET %s = %s"
         .formatted(
-            body.hasFixedPath() ? "search_path" : Statement.CreateFunction.FALLBACK_PATH_SETTING,
-            body.searchedSchemas().isEmpty()
+            name,
+            schemas.isEmpty()
                 ? "''"
-                : body.searchedSchemas().stream()
+                : schemas.stream()
                     .map(SchemaFormatter::quoteLiteral)
                     .collect(Collectors.joining(", ")));
   }
