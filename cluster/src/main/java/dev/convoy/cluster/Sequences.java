@@ -40,6 +40,13 @@ public interface Sequences {
   SequencePosition readCertainPosition(
       RelationDescriptor.Sequence sequence, Runnable cancellationCheck);
 
+  /**
+   * As {@link #readCertainPosition}, but no setval after {@code snapshot} moves the result back.
+   * Below cluster version 5, it is the latest position.
+   */
+  SequencePosition readFurthestPosition(
+      RelationDescriptor.Sequence sequence, Snapshot snapshot, Runnable cancellationCheck);
+
   static SqlException createUnknownPosition(RelationDescriptor.Sequence sequence) {
     return new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -10,7 +10,6 @@ import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -53,17 +52,6 @@ final class KnownTransferIssueTest {
   }
 
   @Test
-  void keepsTheNameOfAKeyThatALaterTableHasTaken() throws Exception {
-    var _ =
-        restoreBackupOf(
-            """
-            CREATE TABLE lanes (id integer CONSTRAINT depots PRIMARY KEY);
-            CREATE TABLE stops (id integer CONSTRAINT lanes_pkey PRIMARY KEY); CREATE TABLE depots (id integer)""");
-    List<String> names = client.queryRows("SELECT conname FROM pg_constraint WHERE contype = 'p'");
-    KnownIssues.expectFailure("backups-4", () -> assertThat(names).contains("depots"));
-  }
-
-  @Test
   void waitsForNoUserOfASharedSequence() throws Exception {
     client.execute("CREATE SEQUENCE ids; CREATE TABLE bills (id bigint DEFAULT nextval('ids'))");
     runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
@@ -83,12 +71,5 @@ final class KnownTransferIssueTest {
     client.execute("COMMIT");
     restore.get().getCheckedOutput();
     KnownIssues.expectFailure("archive-6", () -> assertThat(hasWaited).isFalse());
-  }
-
-  private CommandResult restoreBackupOf(String setupSql) throws SQLException {
-    client.execute(setupSql);
-    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
-    clearCluster();
-    return runCommand(cluster, "restore", "--directory", directory);
   }
 }

@@ -3,10 +3,11 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cli.migration.BackupMigration;
+import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -245,8 +246,12 @@ final class RestorableBackupTest {
       assertThat(reader.queryValue(query)).endsWith(", 7, true)");
       original.execute("SELECT setval('ids', 1, false)");
       // The query must succeed, or any role could fail every backup with setval.
-      String definition = reader.queryValue(query);
-      KnownIssues.expectFailure("runbook-8", () -> assertThat(definition).endsWith(", 7, true)"));
+      assertThat(reader.queryValue(query)).endsWith(", 7, true)");
+      assertThat(original.queryValue(query)).endsWith(", 1, false)");
+      original.execute("SELECT setval('ids', 9)");
+      original.execute("SELECT setval('ids', 2)");
+      original.execute("DROP SEQUENCE ids");
+      assertThat(reader.queryValue(query)).endsWith(", 9, true)");
     } finally {
       original.execute("SELECT convoy_release_snapshot(1)");
     }
@@ -272,11 +277,89 @@ final class RestorableBackupTest {
             runCommand(source, "backup", LOGICAL, backup.resolveSibling("all")).getCheckedOutput())
         .containsOnlyOnce("is not completely restored")
         .contains("table bills is not", "lanes: 1 rows");
-    String output =
-        runCommand(source, "backup", REPOSITORY, backup.resolveSibling("repository"))
-            .getCheckedOutput();
-    KnownIssues.expectFailure(
-        "manifest-1", () -> assertThat(output).contains("is not completely restored"));
+    Path repository = backup.resolveSibling("repository");
+    assertThat(runCommand(source, "backup", REPOSITORY, repository).getCheckedOutput())
+        .contains("is not completely restored");
+    for (String location :
+        List.of(LOGICAL + "=" + backup.resolveSibling("all"), REPOSITORY + "=" + repository)) {
+      restored.execute("CREATE ROLE analyst");
+      CommandResult result = runCommand(target, "restore", location, "--table=bills");
+      assertThat(result.exitStatus()).isEqualTo(3);
+      assertThat(result.output()).contains("left out: the remaining rows of table");
+      runCommand(target, "restore", location, "--table=lanes").getCheckedOutput();
+      restored.execute("DROP TABLE bills, lanes; DROP ROLE analyst");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void keepsASequenceSharedAfterItsOwnerWasMovedAside(String kind) throws SQLException {
+    takeBackup(
+        kind,
+        """
+        CREATE TABLE bills (id serial); CREATE TABLE credits (id integer DEFAULT nextval('bills_id_seq'));
+        INSERT INTO bills DEFAULT VALUES""");
+    original.execute("CREATE SCHEMA mistaken; ALTER TABLE bills SET SCHEMA mistaken");
+    CommandResult refusal = runCommand(source, "restore", kind, backup, "--table=bills");
+    assertThat(refusal.exitStatus()).as(refusal.output()).isEqualTo(1);
+    original.assertFails("42P01", "TABLE bills");
+
+    original.execute(refusal.output().substring(refusal.output().indexOf("ALTER SEQUENCE")));
+    runCommand(source, "restore", kind, backup, "--table=bills").getCheckedOutput();
+    original.execute("DROP TABLE mistaken.bills");
+    original.execute("INSERT INTO bills DEFAULT VALUES; INSERT INTO credits DEFAULT VALUES");
+    assertThat(original.queryRows("TABLE bills UNION ALL TABLE credits"))
+        .hasSize(3)
+        .doesNotHaveDuplicates();
+    assertThat(original.queryValue("SELECT pg_get_serial_sequence('bills', 'id')"))
+        .isEqualTo("public.bills_id_seq");
+  }
+
+  @Test
+  void showsNoHiddenRowInAViewWhoseOwnerTheBackupLacks() throws Exception {
+    original.execute(
+        """
+        CREATE ROLE archivist LOGIN BYPASSRLS IN ROLE pg_read_all_data; CREATE ROLE clerk;
+        CREATE TABLE lanes AS SELECT generate_series(1, 2) AS id; GRANT SELECT ON lanes TO clerk;
+        CREATE POLICY visible ON lanes USING (id = 1); ALTER TABLE lanes ENABLE ROW LEVEL SECURITY;
+        CREATE VIEW own_lanes AS TABLE lanes; ALTER VIEW own_lanes OWNER TO clerk;
+        CREATE VIEW constants AS SELECT 1 AS id; CREATE MATERIALIZED VIEW copied_lanes AS TABLE own_lanes""");
+    runCommand(source, "backup", LOGICAL, backup, "--user=archivist").getCheckedOutput();
+    // Release 0.3.0 wrote neither the owners nor this property.
+    Path file = backup.resolve(BackupManifest.FILE_NAME);
+    BackupManifest manifest = BackupMigration.loadManifest(file);
+    new BackupManifest(
+            manifest.snapshotId(),
+            manifest.snapshotVersion(),
+            manifest.definitions().stream()
+                .filter(definition -> !definition.kind().equals("view owner"))
+                .toList(),
+            manifest.parts())
+        .store(file);
+    Files.writeString(file, Files.readString(file).replace("has_view_owners=true", ""));
+
+    CommandResult result = restoreBackup(LOGICAL);
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(result.output()).contains("left out: the owner of view own_lanes");
+    restored.assertFails("42501", "TABLE own_lanes");
+    restored.assertFails("42501", "REFRESH MATERIALIZED VIEW copied_lanes");
+    assertThat(restored.queryRows("TABLE lanes")).hasSize(2);
+    assertThat(restored.queryRows("TABLE copied_lanes UNION ALL TABLE constants"))
+        .containsExactly("1", "1");
+    restored.execute(
+        "CREATE ROLE clerk; GRANT SELECT ON lanes TO clerk; ALTER VIEW own_lanes OWNER TO clerk");
+    assertThat(restored.queryRows("TABLE own_lanes")).containsExactly("1");
+  }
+
+  @Test
+  void keepsTheTextOfAKeyInALiteral() throws SQLException {
+    String text = ", CONSTRAINT \"depots\" PRIMARY KEY (id)";
+    takeBackup(
+        LOGICAL,
+        "CREATE TABLE depots (id integer); CREATE TABLE lanes (note text DEFAULT '" + text + "')");
+    restoreBackup(LOGICAL).getCheckedOutput();
+    assertThat(restored.queryValue("INSERT INTO lanes DEFAULT VALUES RETURNING note"))
+        .isEqualTo(text);
   }
 
   @Test
@@ -520,8 +603,13 @@ final class RestorableBackupTest {
         kind,
         """
         CREATE TABLE lanes (id integer CONSTRAINT depots PRIMARY KEY);
-        CREATE TABLE stops (id integer CONSTRAINT lanes_pkey PRIMARY KEY); CREATE TABLE depots (id integer)""");
-    CommandResult result = restoreBackup(kind);
+        CREATE TABLE stops (id integer CONSTRAINT lanes_pkey PRIMARY KEY); CREATE TABLE depots (id integer);
+        CREATE TABLE yards (id integer CONSTRAINT all_yards PRIMARY KEY); CREATE VIEW all_yards AS TABLE yards""");
+    restoreBackup(kind).getCheckedOutput();
+    String keys = "SELECT conrelid::regclass::text, conname FROM pg_constraint ORDER BY 1";
+    assertThat(restored.queryRows(keys)).isEqualTo(original.queryRows(keys));
+    restored.execute("DROP TABLE stops; CREATE TABLE lanes_pkey (id integer)");
+    CommandResult result = restoreBackup(kind, "--table=stops");
     assertThat(result.exitStatus()).isEqualTo(3);
     assertThat(result.output()).contains("the name of the primary key of stops");
     restored.execute("INSERT INTO stops VALUES (1)");

@@ -75,6 +75,9 @@ public record BackupCatalog(
   /** A row of {@code convoy.definitions}. */
   @Tag("Definition")
   public record Definition(String kind, @Nullable String schema, String name, String sql) {
+    /** The {@code sql} of this kind is not run, but reported as left out. */
+    public static final String OMISSION_KIND = "omission";
+
     /** Returns whether this creates a table, or populates a materialized view. */
     public boolean hasRows() {
       return kind.equals("table") || kind.equals("refresh");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import dev.convoy.cli.transfer.manifest.ViewOwners;
 import dev.convoy.plan.catalog.SchemaNames;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.io.OutputStream;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -70,11 +72,16 @@ public final class BackupMigration {
                       definition.withSql(DefinitionUpgrade.upgradeSearchPaths(definition.sql())))
               .toList();
     }
+    definitions = new ArrayList<>(upgradeDefinitions(definitions));
+    // Only a superuser's backup has a retained snapshot, and all owners.
+    if (manifest.snapshotId() == 0
+        && !properties.containsKey(BackupManifest.VIEW_OWNERS_KEY)
+        && definitions.stream()
+            .noneMatch(definition -> definition.kind().equals(ViewOwners.KIND))) {
+      definitions.addAll(ViewOwners.listUnknownOwners(definitions));
+    }
     return new BackupManifest(
-        manifest.snapshotId(),
-        manifest.snapshotVersion(),
-        upgradeDefinitions(definitions),
-        manifest.parts());
+        manifest.snapshotId(), manifest.snapshotVersion(), definitions, manifest.parts());
   }
 
   /** An upgraded cluster keeps the definitions of earlier releases, so any backup can have them. */

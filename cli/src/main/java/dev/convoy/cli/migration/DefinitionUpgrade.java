@@ -5,6 +5,7 @@ import static dev.convoy.server.system.SchemaFormatter.quoteName;
 
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
+import dev.convoy.cli.transfer.manifest.TableDefinition;
 import dev.convoy.parser.AmbiguousOperands;
 import dev.convoy.parser.NameLists;
 import dev.convoy.parser.NumberSuffixes;
@@ -23,10 +24,6 @@ import java.util.stream.Collectors;
 
 /** Repairs the definitions that earlier releases wrote into backups, but could not read back. */
 final class DefinitionUpgrade {
-
-  private static final Pattern CREATE_TABLE =
-      Pattern.compile(
-          "(?s)(CREATE TABLE (?:%1$s\\.)?%1$s \\()(.*)(\\) WITH \\(.*\\))".formatted(QUOTED_NAME));
   private static final Pattern COLUMN =
       Pattern.compile("(?s)(%s)(.*?)(?: DEFAULT (.*))?".formatted(QUOTED_NAME));
 
@@ -61,14 +58,14 @@ final class DefinitionUpgrade {
    * Puts the defaults in parentheses if they need them, and separates the names of the sort key.
    */
   static String upgradeTable(String sql) {
-    Matcher table = CREATE_TABLE.matcher(sql);
-    if (!table.matches()) {
+    TableDefinition table = TableDefinition.parse(sql).orElse(null);
+    if (table == null) {
       return sql;
     }
     boolean needsParentheses = !isValid(sql);
     List<String> elements = new ArrayList<>();
     List<String> columnNames = new ArrayList<>();
-    for (String element : SqlText.splitElements(table.group(2), ",")) {
+    for (String element : table.elements()) {
       Matcher column = COLUMN.matcher(element);
       boolean isColumn = column.matches();
       if (isColumn) {
@@ -79,18 +76,21 @@ final class DefinitionUpgrade {
               ? column.group(1) + column.group(2) + " DEFAULT (" + column.group(3) + ")"
               : element);
     }
-    return table.group(1)
-        + String.join(", ", elements)
-        + upgradeOptions(table.group(3), columnNames);
+    return new TableDefinition(
+            table.prefix(),
+            elements,
+            upgradeOptions(table.suffix(), columnNames),
+            table.alterations())
+        .toSql();
   }
 
   /** Returns CREATE TABLE without defaults, followed by an ALTER TABLE for each of them. */
   static List<String> separateDefaults(String sql, String tableName) {
     List<String> statements = new ArrayList<>(SqlText.splitStatements(sql));
-    Matcher table = CREATE_TABLE.matcher(statements.getFirst());
-    if (table.matches()) {
+    TableDefinition table = TableDefinition.parse(sql).orElse(null);
+    if (table != null) {
       List<String> elements = new ArrayList<>();
-      for (String element : SqlText.splitElements(table.group(2), ",")) {
+      for (String element : table.elements()) {
         Matcher column = COLUMN.matcher(element);
         boolean hasDefault = column.matches() && column.group(3) != null;
         elements.add(hasDefault ? column.group(1) + column.group(2) : element);
@@ -100,7 +100,7 @@ final class DefinitionUpgrade {
                   .formatted(TableLabel.qualifyName(tableName), column.group(1), column.group(3)));
         }
       }
-      statements.set(0, table.group(1) + String.join(", ", elements) + table.group(3));
+      statements.set(0, table.withElements(elements).formatCreation());
     }
     return statements;
   }

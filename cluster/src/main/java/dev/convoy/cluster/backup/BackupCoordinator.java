@@ -40,14 +40,17 @@ record BackupCoordinator(
   /** A greater lead of the previous backup is taken for an error of its clock. */
   private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
 
+  /** {@code omissions} describe what a restore of the backup will report as left out. */
+  record Result(BackupDescriptor backup, List<String> omissions) {}
+
   /** Returns a complete backup that has every commit from before this call. */
-  BackupDescriptor takeBackup(StoreLocation location, AtomicLong byteCount) {
+  Result takeBackup(StoreLocation location, AtomicLong byteCount) {
     try (Repository repository = Repository.open(location)) {
       return tasks.callWithRetries(byteCount, attempt -> runAttempt(repository, location, attempt));
     }
   }
 
-  private BackupDescriptor runAttempt(
+  private Result runAttempt(
       Repository repository, StoreLocation location, TaskRunner.Attempt attempt) {
     long number = repository.listBackups().lastNumber() + 1;
     Optional<BackupDescriptor> previous =
@@ -114,7 +117,12 @@ record BackupCoordinator(
           SqlState.SERIALIZATION_FAILURE,
           "a concurrent backup to " + location + " has taken the number " + number);
     }
-    return backup;
+    return new Result(
+        backup,
+        catalog.definitions().stream()
+            .filter(definition -> definition.kind().equals(BackupCatalog.Definition.OMISSION_KIND))
+            .map(BackupCatalog.Definition::sql)
+            .toList());
   }
 
   private BackupCatalog captureCatalog(Snapshot snapshot) {

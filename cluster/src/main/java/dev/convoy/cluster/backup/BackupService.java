@@ -229,7 +229,8 @@ public final class BackupService implements AutoCloseable {
 
   private JobStatus.Report backUpAndPrune(
       String name, StoreLocation location, @Nullable Long retentionMillis, AtomicLong byteCount) {
-    BackupDescriptor backup = backups.takeBackup(location, byteCount);
+    BackupCoordinator.Result result = backups.takeBackup(location, byteCount);
+    BackupDescriptor backup = result.backup();
     statuses.changeStatus(name, status -> status.withBackup(backup));
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -241,6 +242,7 @@ public final class BackupService implements AutoCloseable {
                 location,
                 backup.getSegmentBytes(),
                 backup.addedBytes()));
+    result.omissions().forEach(omission -> lines.add("warning: the backup lacks " + omission));
     if (retentionMillis != null) {
       try (Repository repository = Repository.open(location)) {
         lines.add(

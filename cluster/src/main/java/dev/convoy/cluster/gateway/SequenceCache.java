@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.Sequences;
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
@@ -16,6 +17,7 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +85,16 @@ final class SequenceCache implements Sequences {
       RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
     SequencePosition position = readPosition(sequence, cancellationCheck);
     return awaitReply(metadata.verifyPosition(sequence, position), cancellationCheck)
+        .orElseThrow(() -> Sequences.createUnknownPosition(sequence));
+  }
+
+  @Override
+  public SequencePosition readFurthestPosition(
+      RelationDescriptor.Sequence sequence, Snapshot snapshot, Runnable cancellationCheck) {
+    if (!snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      return readCertainPosition(sequence, cancellationCheck);
+    }
+    return awaitReply(metadata.readPosition(sequence, snapshot.getVersion()), cancellationCheck)
         .orElseThrow(() -> Sequences.createUnknownPosition(sequence));
   }
 

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leader of the metadata group. */
 public final class MetadataClient {
@@ -156,13 +157,22 @@ public final class MetadataClient {
         .thenCompose(
             isNeeded ->
                 isNeeded
-                    ? readConfirmed(
-                            MetadataProtocol.READ_POSITION,
-                            new MetadataProtocol.PositionRequest(sequence),
-                            TIMEOUT,
-                            MetadataProtocol.ClaimedPosition::claim)
-                        .thenApply(reply -> Optional.ofNullable(reply.position()))
+                    ? readPosition(sequence, null)
                     : CompletableFuture.completedFuture(Optional.of(loggedPosition)));
+  }
+
+  /**
+   * As {@link #verifyPosition}, but returns the furthest position since {@code snapshotVersion}
+   * unless that is null. A leader of release 0.3.0 lacks the request.
+   */
+  public CompletableFuture<Optional<SequencePosition>> readPosition(
+      RelationDescriptor.Sequence sequence, @Nullable Long snapshotVersion) {
+    return readConfirmed(
+            MetadataProtocol.READ_POSITION,
+            new MetadataProtocol.PositionRequest(sequence, snapshotVersion),
+            TIMEOUT,
+            MetadataProtocol.ClaimedPosition::claim)
+        .thenApply(reply -> Optional.ofNullable(reply.position()));
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -113,7 +114,12 @@ final class MetadataLeader {
 
   MetadataProtocol.ClaimedPosition readPosition(MetadataProtocol.PositionRequest request) {
     return new MetadataProtocol.ClaimedPosition(
-        replica.claimLeadership(), state.findCertainPosition(request.sequence()).orElse(null));
+        replica.claimLeadership(),
+        state
+            .findCertainPosition(
+                request.sequence(),
+                Objects.requireNonNullElse(request.snapshotVersion(), Long.MAX_VALUE))
+            .orElse(null));
   }
 
   CompletableFuture<MetadataReply> execute(MetadataCommand command) {

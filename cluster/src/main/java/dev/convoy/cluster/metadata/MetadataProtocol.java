@@ -10,6 +10,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +77,10 @@ final class MetadataProtocol {
   @Tag("ClaimedLoss")
   record ClaimedLoss(LeaderClaim claim, long version) {}
 
+  /** Asks for the furthest position since {@code snapshotVersion}; if that is null, the latest. */
   @Tag("SequencePositionRequest")
-  record PositionRequest(RelationDescriptor.Sequence sequence) {}
+  record PositionRequest(
+      RelationDescriptor.Sequence sequence, @Appended @Nullable Long snapshotVersion) {}
 
   /** {@code position} is null if lost entries may have allocated later values. */
   @Tag("ClaimedSequencePosition")

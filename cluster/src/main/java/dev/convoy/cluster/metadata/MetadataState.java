@@ -181,7 +181,7 @@ public final class MetadataState implements ReplicatedState {
 
   private void setSequencePosition(MetadataCommand.SetSequencePosition command) {
     long relationId = command.sequence().relationId();
-    if (catalog.getSequences().setPosition(command)
+    if (catalog.getSequences().setPosition(command, commitLog.getVersion() + 1, clusterVersion)
         && catalog.getContents().findRelation(relationId).isPresent()) {
       commits.commitChanges(
           List.of(
@@ -297,8 +297,8 @@ public final class MetadataState implements ReplicatedState {
   }
 
   synchronized Optional<SequencePosition> findCertainPosition(
-      RelationDescriptor.Sequence sequence) {
-    return catalog.getSequences().findCertainPosition(sequence);
+      RelationDescriptor.Sequence sequence, long snapshotVersion) {
+    return catalog.getSequences().findCertainPosition(sequence, snapshotVersion);
   }
 
   synchronized CommitFloor getFloor(int shardId) {

@@ -11,6 +11,7 @@ import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,6 +31,8 @@ final class SequenceCounters {
 
   private static final int MAX_NONCE_COUNT = 16;
 
+  private static final int MAX_REWIND_COUNT = 16;
+
   static final int MAX_DROPPED_COUNT = 10_000;
 
   private final NavigableMap<Key, Counter> counters =
@@ -42,6 +45,10 @@ final class SequenceCounters {
     }
   }
 
+  /** The counter was at {@code position} until setval moved it back, at {@code version}. */
+  @Tag("SequenceRewind")
+  record Rewind(long version, SequencePosition position) {}
+
   /**
    * The state of a sequence since one restart.
    *
@@ -50,6 +57,8 @@ final class SequenceCounters {
    * @param dropIndex the entry that has dropped the sequence; null below cluster version 5
    * @param reservationIndex the entry that has reserved the values up to {@code position}, if it
    *     was the last change
+   * @param rewinds the oldest first, and each beyond the later ones; null if there is none, as is
+   *     the case below cluster version 5
    */
   @Tag("SequenceCounter")
   record Counter(
@@ -58,9 +67,14 @@ final class SequenceCounters {
       boolean isUncertain,
       List<Long> nonces,
       @Appended @Nullable Long dropIndex,
-      @Appended @Nullable Long reservationIndex) {
-    Counter(Key key, SequencePosition position, boolean isUncertain, List<Long> nonces) {
-      this(key, position, isUncertain, nonces, null, null);
+      @Appended @Nullable Long reservationIndex,
+      @Appended @Nullable List<Rewind> rewinds) {
+    Counter withPosition(SequencePosition newPosition, boolean isNowUncertain) {
+      return new Counter(key, newPosition, isNowUncertain, nonces, null, null, rewinds);
+    }
+
+    List<Rewind> listRewinds() {
+      return Objects.requireNonNullElse(rewinds, List.of());
     }
   }
 
@@ -77,14 +91,26 @@ final class SequenceCounters {
     long furtherCount = Math.min(maxCount, options.getMaxBlockSize(firstValue)) - 1;
     SequencePosition position =
         new SequencePosition(firstValue + furtherCount * options.increment(), true);
-    putCounter(new Counter(counter.key(), position, false, counter.nonces()));
+    putCounter(counter.withPosition(position, false));
     return new MetadataReply.AllocatedValues(position, furtherCount + 1);
   }
 
-  /** Returns nothing if lost entries may have allocated later values. */
-  Optional<SequencePosition> findCertainPosition(RelationDescriptor.Sequence sequence) {
+  /**
+   * Returns the furthest position since {@code snapshotVersion}, or nothing if lost entries may
+   * have allocated later values.
+   */
+  Optional<SequencePosition> findCertainPosition(
+      RelationDescriptor.Sequence sequence, long snapshotVersion) {
     Counter counter = getCounter(sequence);
-    return counter.isUncertain() ? Optional.empty() : Optional.of(counter.position());
+    if (counter.isUncertain()) {
+      return Optional.empty();
+    }
+    return Stream.concat(
+            Stream.of(counter.position()),
+            counter.listRewinds().stream()
+                .filter(rewind -> rewind.version() > snapshotVersion)
+                .map(Rewind::position))
+        .max(SequencePosition.getOrder(sequence.options().increment() > 0));
   }
 
   /**
@@ -109,23 +135,31 @@ final class SequenceCounters {
             false,
             counter.nonces(),
             null,
-            index));
+            index,
+            counter.rewinds()));
     return new MetadataReply.ReservedValues(counter.position(), count, index);
   }
 
   void releaseValues(MetadataCommand.ReleaseValues command) {
     Counter counter = getCounter(command.sequence());
     if (Objects.equals(counter.reservationIndex(), command.reservationIndex())) {
-      putCounter(new Counter(counter.key(), command.position(), false, counter.nonces()));
+      putCounter(counter.withPosition(command.position(), false));
     }
   }
 
-  /** Returns false for a repeated command. */
-  boolean setPosition(MetadataCommand.SetSequencePosition command) {
+  /**
+   * Returns false for a repeated command.
+   *
+   * @param version the first commit version whose snapshots follow {@code command}
+   */
+  boolean setPosition(
+      MetadataCommand.SetSequencePosition command, long version, ClusterVersion clusterVersion) {
     Counter counter = getCounter(command.sequence());
     if (counter.nonces().contains(command.nonce())) {
       return false;
     }
+    Comparator<SequencePosition> order =
+        SequencePosition.getOrder(command.sequence().options().increment() > 0);
     putCounter(
         new Counter(
             counter.key(),
@@ -133,8 +167,27 @@ final class SequenceCounters {
             false,
             Stream.concat(Stream.of(command.nonce()), counter.nonces().stream())
                 .limit(MAX_NONCE_COUNT)
-                .toList()));
+                .toList(),
+            null,
+            null,
+            clusterVersion.isAtLeast(ClusterVersion.V5)
+                    && order.compare(command.position(), counter.position()) < 0
+                ? addRewind(counter, version, order)
+                : counter.rewinds()));
     return true;
+  }
+
+  /** Beyond the limit, the oldest position also stands for the next one, which precedes it. */
+  private static List<Rewind> addRewind(
+      Counter counter, long version, Comparator<SequencePosition> order) {
+    List<Rewind> rewinds = new ArrayList<>(counter.listRewinds());
+    rewinds.removeIf(rewind -> order.compare(rewind.position(), counter.position()) <= 0);
+    rewinds.add(new Rewind(version, counter.position()));
+    if (rewinds.size() > MAX_REWIND_COUNT) {
+      SequencePosition furthest = rewinds.removeFirst().position();
+      rewinds.set(0, new Rewind(rewinds.getFirst().version(), furthest));
+    }
+    return List.copyOf(rewinds);
   }
 
   /**
@@ -150,14 +203,12 @@ final class SequenceCounters {
         long lastValue = counter.position().lastValue();
         boolean canSkip = sequence.options().countValuesAfter(lastValue) / 2 > skippedCount;
         putCounter(
-            new Counter(
-                counter.key(),
+            counter.withPosition(
                 canSkip
                     ? new SequencePosition(
                         lastValue + skippedCount * sequence.options().increment(), true)
                     : counter.position(),
-                counter.isUncertain() || (isLossAccepted && !canSkip),
-                counter.nonces()));
+                counter.isUncertain() || (isLossAccepted && !canSkip)));
       }
     }
   }
@@ -176,7 +227,14 @@ final class SequenceCounters {
     }
     dropped.replaceAll(
         (key, counter) ->
-            new Counter(key, counter.position(), counter.isUncertain(), List.of(), index, null));
+            new Counter(
+                key,
+                counter.position(),
+                counter.isUncertain(),
+                List.of(),
+                index,
+                null,
+                counter.rewinds()));
     List<Counter> kept =
         counters.values().stream().filter(counter -> counter.dropIndex() != null).toList();
     // The sort is stable, so the keys order the counters of one entry.
@@ -193,7 +251,13 @@ final class SequenceCounters {
     return counters.getOrDefault(
         key,
         new Counter(
-            key, new SequencePosition(sequence.options().restartValue(), false), false, List.of()));
+            key,
+            new SequencePosition(sequence.options().restartValue(), false),
+            false,
+            List.of(),
+            null,
+            null,
+            null));
   }
 
   private void putCounter(Counter counter) {

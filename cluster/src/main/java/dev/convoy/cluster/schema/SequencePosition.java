@@ -5,10 +5,17 @@ import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
+import java.util.Comparator;
 
 /** The next value of a sequence is {@code lastValue}, or the one after it if {@code isCalled}. */
 @Tag("SequencePosition")
 public record SequencePosition(long lastValue, boolean isCalled) {
+  /** Returns the order in which a sequence passes its positions. */
+  public static Comparator<SequencePosition> getOrder(boolean isAscending) {
+    Comparator<SequencePosition> byValue = Comparator.comparingLong(SequencePosition::lastValue);
+    return (isAscending ? byValue : byValue.reversed()).thenComparing(SequencePosition::isCalled);
+  }
+
   /**
    * Returns the position after {@code count} more values, at least one. Raises 2200H at the limit.
    */

@@ -13,6 +13,8 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SequenceCountersTest {
   private static final RelationDescriptor.Sequence LARGE = createSequence(1, Long.MAX_VALUE);
@@ -66,10 +68,30 @@ final class SequenceCountersTest {
   @Test
   void ignoresARepeatedSetval() {
     var command = new MetadataCommand.SetSequencePosition(SMALL, new SequencePosition(50, true), 7);
-    assertThat(counters.setPosition(command)).isTrue();
+    assertThat(counters.setPosition(command, 1, ClusterVersion.V5)).isTrue();
     assertThat(allocateLastValue(SMALL, 10)).isEqualTo(60);
-    assertThat(counters.setPosition(command)).isFalse();
+    assertThat(counters.setPosition(command, 1, ClusterVersion.V5)).isFalse();
     assertThat(allocateLastValue(SMALL, 1)).isEqualTo(61);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, -1})
+  void findsNoPositionBeforeThatOfASnapshot(long increment) {
+    var sequence =
+        LARGE.withOptions(
+            new SequenceOptions(SqlType.BIGINT, increment, -1000, 1000, 0, 1, false, 0, 0),
+            IdentityKind.NONE);
+    // The value at each version precedes the previous one, for more rewinds than a counter keeps.
+    for (long version = 1; version <= 40; version++) {
+      var position = new SequencePosition(increment * (100 - version), true);
+      var command = new MetadataCommand.SetSequencePosition(sequence, position, version);
+      assertThat(counters.setPosition(command, version, ClusterVersion.V5)).isTrue();
+    }
+    for (long version = 1; version <= 40; version++) {
+      assertThat(
+              increment * counters.findCertainPosition(sequence, version).orElseThrow().lastValue())
+          .isEqualTo(version < 25 ? 99 : 100 - version);
+    }
   }
 
   @Test
@@ -86,8 +108,9 @@ final class SequenceCountersTest {
     assertThatThrownBy(() -> allocateLastValue(SMALL, 1)).hasMessageContaining("call setval");
     assertThat(
             counters.setPosition(
-                new MetadataCommand.SetSequencePosition(
-                    SMALL, new SequencePosition(900, false), 7)))
+                new MetadataCommand.SetSequencePosition(SMALL, new SequencePosition(900, false), 7),
+                1,
+                ClusterVersion.V5))
         .isTrue();
     assertThat(allocateLastValue(SMALL, 1)).isEqualTo(900);
   }

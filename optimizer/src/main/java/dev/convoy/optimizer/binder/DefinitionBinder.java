@@ -82,8 +82,8 @@ final class DefinitionBinder {
             create.name().name());
     TableElements elements = new TableElements(context, create, sequences);
     TableDescriptor table =
-        PrimaryKeyNames.assignName(
-            context.catalog,
+        PrimaryKeyNames.assignFirstName(
+            context,
             createNamedTable(
                 create.name(),
                 elements.getColumns().stream().map(this::bindNewDefault).toList(),

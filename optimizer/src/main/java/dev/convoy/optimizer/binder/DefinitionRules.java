@@ -8,7 +8,11 @@ import dev.convoy.types.io.ClusterVersion;
  *
  * @param keepsArgumentCollation whether a body after RETURN takes the collation of its arguments,
  *     and VALUE that of its domain, as in release 0.3.0
+ * @param isRestoring whether the primary key of a new table may have a name that is in use, as it
+ *     has in a backup if a later relation has taken that name
  */
-public record DefinitionRules(ClusterVersion clusterVersion, boolean keepsArgumentCollation) {
-  public static final DefinitionRules DEFAULT = new DefinitionRules(ClusterVersion.LATEST, false);
+public record DefinitionRules(
+    ClusterVersion clusterVersion, boolean keepsArgumentCollation, boolean isRestoring) {
+  public static final DefinitionRules DEFAULT =
+      new DefinitionRules(ClusterVersion.LATEST, false, false);
 }

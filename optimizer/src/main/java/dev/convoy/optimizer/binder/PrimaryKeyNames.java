@@ -40,6 +40,14 @@ final class PrimaryKeyNames {
     }
   }
 
+  /** As {@link #assignName}, for CREATE TABLE. A restore keeps a name that is in use. */
+  static TableDescriptor assignFirstName(
+      BindingContext context, TableDescriptor table, @Nullable String givenName) {
+    return context.definitionRules.isRestoring() && givenName != null
+        ? table.withPrimaryKeyName(givenName)
+        : assignName(context.catalog, table, givenName);
+  }
+
   private static boolean isInUse(Catalog catalog, TableDescriptor table, String name) {
     return name.equals(table.name())
         || catalog.findTable(table.schema(), name).isPresent()

@@ -231,7 +231,9 @@ public record StatementContext(
         getSystemFunctions(),
         authorizer::checkUsage,
         new DefinitionRules(
-            snapshot.getClusterVersion(), settings().isEnabled(Setting.KEEP_ARGUMENT_COLLATION)));
+            snapshot.getClusterVersion(),
+            settings().isEnabled(Setting.KEEP_ARGUMENT_COLLATION),
+            isRestoring()));
   }
 
   /** As {@link #callInSlices}, and counts the time as planning. */

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import dev.convoy.cluster.access.Privilege;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.optimizer.binder.SearchPath;
 import dev.convoy.optimizer.binder.StoredViews;
@@ -23,9 +24,11 @@ import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.catalog.TableConstraint.RowSecurity;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.repository.BackupCatalog;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.IdentityKind;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -193,9 +196,8 @@ final class DefinitionLister {
                   views.needsNamesAsText(view.descriptor())));
       case RelationDescriptor.Table stored -> {
         TableDescriptor table = stored.descriptor();
-        // CREATE TABLE would refuse a key's name that a later relation has taken too.
         TableDescriptor creatable =
-            relationNames.count(new QualifiedName(table.schema(), table.getPrimaryKeyName())) > 1
+            hasUnrestorableKeyName(table)
                 ? table.withPrimaryKeyName(table.name() + TableDescriptor.PRIMARY_KEY_SUFFIX)
                 : table;
         addDefinition(
@@ -210,6 +212,17 @@ final class DefinitionLister {
                     () ->
                         SchemaFormatter.formatCreateTable(
                             catalog, removeIdentities(stored, creatable))));
+        if (context
+            .snapshot()
+            .getContents()
+            .find(CatalogMap.RESTORED_TABLES, table.tableId())
+            .isPresent()) {
+          addDefinition(
+              BackupCatalog.Definition.OMISSION_KIND,
+              object,
+              "the remaining rows of table %s, which is not completely restored in the cluster of the backup"
+                  .formatted(qualifyName(table.schema(), table.name())));
+        }
         for (IndexDescriptor index : catalog.getIndexes(table.tableId())) {
           addDefinition(
               "index",
@@ -231,6 +244,18 @@ final class DefinitionLister {
         .listOwnedSequences(object.relationId())
         .forEach(sequence -> addOwnership(object, sequence));
     addComments(object);
+  }
+
+  /**
+   * A restore can give a key the name of a table or view, but no index that of a key. Release 0.3.0
+   * can do neither.
+   */
+  private boolean hasUnrestorableKeyName(TableDescriptor table) {
+    String name = table.getPrimaryKeyName();
+    return relationNames.count(new QualifiedName(table.schema(), name)) > 1
+        && !(context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.V5)
+            && (catalog.findTable(table.schema(), name).isPresent()
+                || catalog.findView(table.schema(), name).isPresent()));
   }
 
   private TableDescriptor removeIdentities(RelationDescriptor relation, TableDescriptor table) {
@@ -283,8 +308,8 @@ final class DefinitionLister {
   }
 
   /**
-   * The position is the latest, and so beyond the values in any snapshot. It is hidden from a role
-   * that may not read it.
+   * The position is the furthest since the snapshot, and so beyond its values. It is hidden from a
+   * role that may not read it.
    */
   private String formatPosition(RelationDescriptor.Sequence sequence) {
     if (!context.authorizer().hasPrivilege(Securable.of(sequence), Privilege.SELECT)) {
@@ -294,7 +319,7 @@ final class DefinitionLister {
         context
             .cluster()
             .getSequences()
-            .readCertainPosition(sequence, Cancellation::checkCancellation);
+            .readFurthestPosition(sequence, context.snapshot(), Cancellation::checkCancellation);
     return "SELECT setval(%s, %d, %b)"
         .formatted(
             SchemaFormatter.quoteLiteral(qualifyName(sequence.schema(), sequence.name())),

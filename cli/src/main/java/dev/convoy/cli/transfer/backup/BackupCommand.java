@@ -9,6 +9,7 @@ import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.MemoryRetry;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.cli.transfer.manifest.ViewOwners;
 import dev.convoy.repository.BackupCatalog;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.system.SchemaFormatter;

@@ -18,6 +18,8 @@ import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import dev.convoy.cli.transfer.manifest.TableDefinition;
+import dev.convoy.cli.transfer.manifest.ViewOwners;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
@@ -43,13 +45,6 @@ final class DefinitionRestorer {
           "CREATE (?:TABLE|(?:MATERIALIZED )?VIEW) (?:(%1$s)\\.)?(%1$s)"
               .formatted(SqlText.QUOTED_NAME));
 
-  private static final Pattern PRIMARY_KEY =
-      Pattern.compile(
-          ", (?:CONSTRAINT %1$s )?PRIMARY KEY \\((?:%1$s|, )++\\)".formatted(SqlText.QUOTED_NAME));
-
-  private static final Pattern KEY_NAME =
-      Pattern.compile(", CONSTRAINT (%s) (?=PRIMARY KEY \\()".formatted(SqlText.QUOTED_NAME));
-
   /** The errors for a missing relation, function or type. */
   private static final Pattern OMITTED_OBJECT = Pattern.compile("42P01|42883|42704");
 
@@ -58,6 +53,8 @@ final class DefinitionRestorer {
       Pattern.compile(MISSING_ROLE + "|" + SqlState.INSUFFICIENT_PRIVILEGE.getCode());
   private static final Pattern INVALID_OR_DENIED =
       Pattern.compile(INVALID_DEFINITION + "|" + MISSING_ROLE_OR_PRIVILEGE);
+  private static final Pattern OTHER_SEQUENCE_OWNER =
+      Pattern.compile(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.getCode());
   private static final Pattern FAILED_CHECK =
       Pattern.compile(INVALID_DEFINITION + "|42710|" + SqlState.CHECK_VIOLATION.getCode());
 
@@ -66,6 +63,7 @@ final class DefinitionRestorer {
   /** Empty if the whole backup is restored. */
   private final Set<String> selectedLabels;
 
+  private final DefinitionSelector selector;
   private final List<Definition> sharedObjects;
   private final SourceColumnChecker sourceColumns;
   private final RestoreProgress progress;
@@ -105,7 +103,7 @@ final class DefinitionRestorer {
             .toList();
     this.marker = marker;
     loadedLabels = Set.copyOf(source.tableLabels());
-    DefinitionSelector selector = new DefinitionSelector(definitions);
+    selector = new DefinitionSelector(definitions);
     steps = RestoreSteps.listSteps(definitions);
     viewOwnersByLabel =
         Maps.uniqueIndex(
@@ -131,6 +129,9 @@ final class DefinitionRestorer {
   boolean createObjects(Client client) throws SQLException, IOException {
     Optional<Integer> nextIndex = progress.findNextStepIndex(client);
     if (nextIndex.isEmpty()) {
+      ViewOwners.createUnknownOwner(
+          client, viewOwnersByLabel.values().stream().filter(this::isSelected).toList());
+      SharedSequences.requireOriginalNames(client, selector, selectedLabels);
       for (Definition object : sharedObjects) {
         if (SharedObjects.tryReuse(client, object, steps)) {
           progress.insertEntry(client, EntryKind.REUSED_OBJECT, object.table());
@@ -159,7 +160,10 @@ final class DefinitionRestorer {
       if (RestoreSteps.getPhase(step) == RestoreSteps.Phase.RULES) {
         resolveFailedSteps(client, defaults);
       }
-      if (isSelected(step) && !step.isDefaultSettings() && !isAddedAfterRows(client, step)) {
+      if (isSelected(step)
+          && !step.isDefaultSettings()
+          && !ownsReusedSequence(step)
+          && !isAddedAfterRows(client, step)) {
         runStep(client, step, defaults);
       }
       byteCount += stepBytes;
@@ -184,6 +188,16 @@ final class DefinitionRestorer {
           "the functions " + names + " were created during the restore; run it again",
           SqlState.SERIALIZATION_FAILURE.getCode());
     }
+  }
+
+  /** Such a step must follow the one that gives the table the owner of the sequence. */
+  private boolean ownsReusedSequence(Definition step) {
+    return step.kind().equals("serial")
+        && sharedObjects.stream()
+            .anyMatch(
+                object ->
+                    reusedLabels.contains(object.table())
+                        && DefinitionSelector.ownsSequence(step, object));
   }
 
   /** A load skips a domain check that calls an invalid function, but a validation would fail. */
@@ -340,7 +354,10 @@ final class DefinitionRestorer {
       Optional<String> failure = findFailure(client, creation, INVALID_DEFINITION);
       if (failure.isPresent()) {
         // Earlier releases accepted a key on a column of type json.
-        client.execute(PRIMARY_KEY.matcher(creation).replaceFirst(""));
+        client.execute(
+            TableDefinition.parse(creation)
+                .map(parsed -> parsed.removeKey().toSql())
+                .orElse(creation));
         addOmission("the primary key of " + table.table(), failure.get());
       }
       for (String alteration : statements.subList(1, statements.size())) {
@@ -349,17 +366,19 @@ final class DefinitionRestorer {
     }
   }
 
-  /** A table may take the name of a key, but no new key may take a name that is in use. */
+  /**
+   * A table may take the name of a key, so a backup can have both. A single table's key takes no
+   * name that is in use, and release 0.3.0 refuses one.
+   */
   private Definition removeUsedKeyName(Client client, Definition table) throws SQLException {
-    Matcher key = KEY_NAME.matcher(table.sql());
-    if (!key.find()) {
+    TableDefinition creation = TableDefinition.parse(table.sql()).orElse(null);
+    String keyName = creation == null ? null : creation.findKeyName().orElse(null);
+    if (creation == null || keyName == null || (selectedLabels.isEmpty() && marker.isSupported())) {
       return table;
     }
     String name =
         TableLabel.qualifyName(
-            new TableLabel(
-                    TableLabel.parse(table.table()).schema(), SqlText.unquoteName(key.group(1)))
-                .toString());
+            new TableLabel(TableLabel.parse(table.table()).schema(), keyName).toString());
     if (client
         .queryRows(
             "SELECT 1 WHERE pg_catalog.to_regclass(%s) IS NOT NULL"
@@ -368,7 +387,7 @@ final class DefinitionRestorer {
       return table;
     }
     addOmission("the name of the primary key of " + table.table(), name + " is in use");
-    return table.withSql(key.replaceFirst(", "));
+    return table.withSql(creation.removeKeyName().toSql());
   }
 
   private boolean tryStep(Client client, Definition step) throws SQLException {
@@ -386,11 +405,16 @@ final class DefinitionRestorer {
         return Optional.of("the function " + failed.table() + " is left out");
       }
     }
-    // A view exists only with the owner under whose policies it reads.
+    // A view exists only if it can get the owner under whose policies it reads. That change is a
+    // later step, since the owner has no privileges, which the objects over the view would need.
     Definition owner = step.kind().equals("view") ? viewOwnersByLabel.get(step.table()) : null;
     return owner == null
         ? findFailure(client, step.sql(), INVALID_DEFINITION)
-        : findFailure(client, step.sql() + "; " + owner.sql(), INVALID_OR_DENIED);
+        : findFailure(
+            client,
+            "%s; SAVEPOINT before_owner; %s; ROLLBACK TO before_owner; RELEASE before_owner"
+                .formatted(step.sql(), owner.sql()),
+            INVALID_OR_DENIED);
   }
 
   private void grantPrivileges(Client client, Definition step, Pattern toleratedStates)
@@ -425,6 +449,9 @@ final class DefinitionRestorer {
     CallQualifier latest = CallQualifier.readFrom(client);
     bindFunctionBodies(client, latest);
     for (Definition step : steps) {
+      if (ownsReusedSequence(step) && isSelected(step)) {
+        runOptionalStatement(client, step.sql(), OTHER_SEQUENCE_OWNER);
+      }
       if (kindsAfterRows.contains(step.kind())
           && isSelected(step)
           && !earlyChecks.contains(step.sql())) {

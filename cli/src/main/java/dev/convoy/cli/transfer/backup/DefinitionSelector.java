@@ -3,6 +3,7 @@ package dev.convoy.cli.transfer.backup;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
@@ -46,16 +47,56 @@ final class DefinitionSelector {
     return ImmutableSet.copyOf(Traverser.forGraph(this::listUsedLabels).breadthFirst(tableNames));
   }
 
-  /** Returns the objects that other tables may use too. An owned sequence is part of its table. */
+  /**
+   * Returns the objects that other tables may use too. An owned sequence is part of its table,
+   * unless the backup has such a user.
+   */
   List<Definition> listSharedObjects(Set<String> labels) {
     return usableObjects.stream()
         .filter(object -> labels.contains(object.table()))
         .filter(
-            object ->
-                labels.stream()
-                    .flatMap(label -> definitionsByLabel.get(label).stream())
-                    .noneMatch(user -> ownsSequence(user, object)))
+            object -> !isOwnedByAny(object, labels) || !listOtherUsers(object, labels).isEmpty())
         .toList();
+  }
+
+  /** Returns the sequences that one of the tables {@code labels} owns. */
+  List<Definition> listOwnedSequences(Set<String> labels) {
+    return usableObjects.stream()
+        .filter(object -> object.kind().equals("sequence") && isOwnedByAny(object, labels))
+        .toList();
+  }
+
+  /** Returns the sequences that {@code label} uses directly, and that another table owns. */
+  List<Definition> listBorrowedSequences(String label) {
+    return usableObjects.stream()
+        .filter(object -> object.kind().equals("sequence"))
+        .filter(
+            object ->
+                definitionsByLabel.get(label).stream().anyMatch(user -> usesObject(user, object)))
+        .filter(
+            object ->
+                isOwnedByAny(object, Sets.difference(definitionsByLabel.keySet(), Set.of(label))))
+        .toList();
+  }
+
+  /** Returns the labels of the objects, other than {@code labels}, that use {@code object}. */
+  List<String> listOtherUsers(Definition object, Set<String> labels) {
+    return definitionsByLabel.values().stream()
+        .filter(user -> !labels.contains(user.table()) && usesObject(user, object))
+        .map(Definition::table)
+        .distinct()
+        .toList();
+  }
+
+  boolean hasSequence(String label) {
+    return definitionsByLabel.get(label).stream()
+        .anyMatch(object -> object.kind().equals("sequence"));
+  }
+
+  private boolean isOwnedByAny(Definition object, Set<String> labels) {
+    return labels.stream()
+        .flatMap(label -> definitionsByLabel.get(label).stream())
+        .anyMatch(user -> ownsSequence(user, object));
   }
 
   private List<String> listUsedLabels(String label) {
@@ -122,7 +163,7 @@ final class DefinitionSelector {
         && Pattern.compile("(?is)" + pattern).matcher(functionSql).find(bodyStart);
   }
 
-  private static boolean ownsSequence(Definition user, Definition object) {
+  static boolean ownsSequence(Definition user, Definition object) {
     return user.kind().equals("serial")
         && user.sql().startsWith("ALTER SEQUENCE " + TableLabel.qualifyName(object.table()) + " ");
   }

@@ -3,6 +3,7 @@ package dev.convoy.cli.transfer.backup;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import dev.convoy.cli.transfer.manifest.ViewOwners;
 import dev.convoy.plan.catalog.ObjectReferences;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -40,7 +40,6 @@ public record SequenceAdvancer(Client client) {
   /** Returns whether each value that precedes {@code target} also precedes {@code position}. */
   public static boolean hasReached(
       SequencePosition position, SequencePosition target, boolean isAscending) {
-    int order = Long.compare(position.lastValue(), target.lastValue());
-    return order == 0 ? position.isCalled() || !target.isCalled() : (order > 0) == isAscending;
+    return SequencePosition.getOrder(isAscending).compare(position, target) >= 0;
   }
 }

@@ -2,6 +2,7 @@ package dev.convoy.cli.transfer.manifest;
 
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.plan.catalog.ObjectReferences;
+import dev.convoy.repository.BackupCatalog;
 import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.Writer;
@@ -27,6 +28,9 @@ public record BackupManifest(
 
   public static final String FORMAT_VERSION = "4";
 
+  /** Release 0.3.0 did not write this property, and no {@link ViewOwners}. */
+  public static final String VIEW_OWNERS_KEY = "has_view_owners";
+
   /**
    * A statement that restores an object.
    *
@@ -34,8 +38,7 @@ public record BackupManifest(
    *     empty string
    */
   public record Definition(String kind, String table, String sql) {
-    /** The {@code sql} of this kind is not run, but reported as left out. */
-    public static final String OMISSION_KIND = "omission";
+    public static final String OMISSION_KIND = BackupCatalog.Definition.OMISSION_KIND;
 
     /**
      * A populated materialized view. Its rows are loaded from parts, and {@code sql} is not run.
@@ -126,6 +129,7 @@ public record BackupManifest(
   public void store(Path file) throws IOException {
     Properties properties = new Properties();
     properties.setProperty("format", FORMAT_VERSION);
+    properties.setProperty(VIEW_OWNERS_KEY, "true");
 
     properties.setProperty("snapshot_id", "" + snapshotId);
     properties.setProperty("snapshot_version", "" + snapshotVersion);
