@@ -15,11 +15,22 @@ import java.util.Map;
 import org.postgresql.PGConnection;
 
 /**
- * Records what a {@link RandomDatabase} holds and how it behaves: the rows or the SQLSTATE of each
+ * Records what a {@link RandomDatabase} holds and how it behaves: the rows or the error of each
  * statement. Only the sequences change.
  */
 final class DatabaseProbe {
   static final String USER_SCHEMAS = " NOT IN ('pg_catalog', 'information_schema', 'convoy')";
+
+  /** The owner of a view lacks a privilege, or a materialized view is not populated. */
+  private static final String UNREADABLE_VIEW = "42501|55000";
+
+  /** A quoted body names a renamed schema, type, label or function, or an ambiguous overload. */
+  private static final String INVALID_BODY = "3F000|42704|22P02|42883|42725";
+
+  /** A row or value violates a constraint, or a sequence is at its limit. */
+  private static final String REJECTED_VALUE = "23502|23505|23514|2200H";
+
+  private static final String WRITE_TO_VIEW = "0A000|42809";
 
   private final SqlClient client;
   private final Map<String, List<String>> results = new LinkedHashMap<>();
@@ -115,7 +126,7 @@ final class DatabaseProbe {
           .copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)", rows);
       results.put(query, List.of(HexFormat.of().formatHex(rows.toByteArray())));
     } catch (SQLException failure) {
-      recordFailure(query, failure);
+      recordFailure(query, failure, UNREADABLE_VIEW, INVALID_BODY);
     }
   }
 
@@ -133,16 +144,18 @@ final class DatabaseProbe {
     try {
       results.put(key, client.queryRows(sql));
     } catch (SQLException failure) {
-      recordFailure(key, failure);
+      recordFailure(key, failure, UNREADABLE_VIEW, INVALID_BODY, REJECTED_VALUE, WRITE_TO_VIEW);
     } finally {
       client.execute("ROLLBACK");
     }
   }
 
-  private void recordFailure(String key, SQLException failure) {
-    assertThat(failure.getSQLState())
+  private void recordFailure(String key, SQLException failure, String... expectedStates) {
+    String state = failure.getSQLState();
+    assertThat(state)
         .as("%s: %s", key, failure.getMessage())
-        .matches("(0A|22|23|3F|42|55)...");
-    results.put(key, List.of("error " + failure.getSQLState()));
+        .matches(String.join("|", expectedStates));
+    // Which row and constraint a violation names depends on the shard count.
+    results.put(key, List.of(state, state.matches(REJECTED_VALUE) ? "" : failure.getMessage()));
   }
 }

@@ -3,6 +3,7 @@ package dev.convoy.client;
 import static dev.convoy.client.DatabaseProbe.USER_SCHEMAS;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static dev.convoy.client.TransferCommands.runCommandInZone;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -14,6 +15,7 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -82,32 +84,79 @@ class RandomBackupTest {
     targets.forEach(TestCluster::close);
   }
 
+  /** In the seeds 7, 8, 12 and 103, a check or policy calls a function with an invalid body. */
   static LongStream listSeeds() {
-    long firstSeed = Long.getLong("random.firstSeed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("random.databaseCount", 6));
+    Long firstSeed = Long.getLong("random.firstSeed");
+    Long databaseCount = Long.getLong("random.databaseCount");
+    return firstSeed == null && databaseCount == null
+        ? LongStream.concat(LongStream.rangeClosed(1, 8), LongStream.of(12, 103))
+        : LongStream.iterate(requireNonNullElse(firstSeed, 1L), seed -> seed + 1)
+            .limit(requireNonNullElse(databaseCount, 6L));
   }
 
+  /** Each kind of backup goes to the target with the source's shard count for every other seed. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void restoresAnEqualDatabase(long seed, @TempDir Path directory) throws Exception {
-    compareRestoredDatabase(seed, 0, "--directory=" + directory);
+  void restoresAnEqualDatabaseAndTable(long seed, @TempDir Path directory) throws Exception {
+    for (SqlClient client : List.of(writer, readers.getFirst(), readers.getLast())) {
+      dropRelations(client);
+      client.execute(
+          "DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC");
+      TransferCommands.clearCluster(client);
+    }
+    Random random = new Random(seed);
+    List<String> statements = new RandomDatabase(random, writer).createObjects();
+    String description = "seed " + seed + ":\n" + String.join(";\n", statements);
+    List<String> locationOptions =
+        List.of(
+            "--directory=" + directory.resolve("logical"),
+            "--repository=" + directory.resolve("repository"));
+    for (int index = 0; index < locationOptions.size(); index++) {
+      int targetIndex = Math.floorMod(seed + index, targets.size());
+      copyDatabase(random, targetIndex, locationOptions.get(index), statements, description);
+    }
+    // The restored sequences continue after the values that the source's node has cached.
+    List<String> positionChanges = listPositionChanges();
+    for (String sql : positionChanges) {
+      writer.execute(sql);
+    }
+    compareResults(
+        readers,
+        description,
+        probe -> {
+          for (String query : CATALOG_QUERIES) {
+            probe.recordQuery(query);
+          }
+          probe.probeAllObjects();
+        });
+
+    int targetIndex = Math.floorMod(seed / 4, targets.size());
+    // This undoes the calls of nextval in the probes.
+    for (String sql : positionChanges) {
+      writer.execute(sql);
+      readers.get(targetIndex).execute(sql);
+    }
+    compareRestoredTable(
+        seed, targetIndex, locationOptions.get(Math.floorMod(seed, 2)), description);
   }
 
-  /** Every other target has the shard count of the source. */
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void restoresAnEqualDatabaseFromARepository(long seed, @TempDir Path directory) throws Exception {
-    compareRestoredDatabase(seed, Math.floorMod(seed, targets.size()), "--repository=" + directory);
+  /** Returns the statements that return each sequence of the source to its present position. */
+  private static List<String> listPositionChanges() throws SQLException {
+    List<String> statements = new ArrayList<>();
+    for (String sequence : DatabaseProbe.listRelations(writer, "S")) {
+      statements.add(
+          "SELECT setval(%s, %s)"
+              .formatted(
+                  SchemaFormatter.quoteLiteral(sequence),
+                  writer.queryValue("SELECT last_value || ', ' || is_called FROM " + sequence)));
+    }
+    return statements;
   }
 
   /** The target has the types, functions and sequences of the table for half of the seeds. */
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void restoresAnEqualTable(long seed, @TempDir Path directory) throws Exception {
-    int targetIndex = Math.floorMod(seed / 4, targets.size());
+  private static void compareRestoredTable(
+      long seed, int targetIndex, String locationOption, String description) throws SQLException {
     SqlClient reader = readers.get(targetIndex);
-    String locationOption = (seed % 2 == 0 ? "--directory=" : "--repository=") + directory;
-    String description = copyRandomDatabase(seed, targetIndex, locationOption);
     List<String> tables = DatabaseProbe.listRelations(writer, "r");
     assumeThat(tables).isNotEmpty();
     String table = tables.get(Math.floorMod(seed, tables.size()));
@@ -124,7 +173,7 @@ class RandomBackupTest {
             "--table=" + new TableLabel(name.schema(), name.name()));
     assertThat(restore.exitStatus()).as("%s%s", restore.output(), description).isZero();
     compareResults(
-        reader,
+        List.of(reader),
         description,
         probe -> {
           probe.recordQuery(
@@ -166,32 +215,14 @@ class RandomBackupTest {
     }
   }
 
-  private static void compareRestoredDatabase(long seed, int targetIndex, String locationOption)
-      throws Exception {
-    compareResults(
-        readers.get(targetIndex),
-        copyRandomDatabase(seed, targetIndex, locationOption),
-        probe -> {
-          for (String query : CATALOG_QUERIES) {
-            probe.recordQuery(query);
-          }
-          probe.probeAllObjects();
-        });
-  }
-
-  /** Backs up a new database of the source, restores it, and returns its description. */
-  private static String copyRandomDatabase(long seed, int targetIndex, String locationOption)
-      throws Exception {
+  private static void copyDatabase(
+      Random random,
+      int targetIndex,
+      String locationOption,
+      List<String> statements,
+      String description)
+      throws SQLException {
     SqlClient reader = readers.get(targetIndex);
-    for (SqlClient client : List.of(writer, reader)) {
-      dropRelations(client);
-      client.execute(
-          "DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC");
-      TransferCommands.clearCluster(client);
-    }
-    Random random = new Random(seed);
-    List<String> statements = new RandomDatabase(random, writer).createObjects();
-    String description = "seed " + seed + ":\n" + String.join(";\n", statements);
     String targetSetting =
         RandomDatabase.SETTINGS.get(random.nextInt(RandomDatabase.SETTINGS.size()));
     reader.execute(
@@ -206,12 +237,6 @@ class RandomBackupTest {
             locationOption,
             "--part-rows=" + (2 + random.nextInt(9)));
     assertThat(backup.exitStatus()).as("%s%s", backup.output(), description).isZero();
-    // The restored sequences continue after the values that the source's node has cached.
-    for (String sequence : DatabaseProbe.listRelations(writer, "S")) {
-      writer.execute(
-          "SELECT setval(%s, last_value, is_called) FROM %s"
-              .formatted(SchemaFormatter.quoteLiteral(sequence), sequence));
-    }
     CommandResult restore =
         runCommandInZone(
             ZONES.get(random.nextInt(ZONES.size())),
@@ -225,22 +250,23 @@ class RandomBackupTest {
         .noneMatch(sql -> sql.startsWith("ALTER ROLE ALL SET " + settingName + " "))) {
       reader.execute("ALTER ROLE ALL RESET " + settingName);
     }
-    return description;
   }
 
   private static void compareResults(
-      SqlClient reader, String description, ThrowingConsumer<DatabaseProbe> action)
+      List<SqlClient> clients, String description, ThrowingConsumer<DatabaseProbe> action)
       throws SQLException {
     DatabaseProbe expected = new DatabaseProbe(writer);
-    DatabaseProbe actual = new DatabaseProbe(reader);
     action.accept(expected);
-    action.accept(actual);
-    expected
-        .getResults()
-        .forEach(
-            (query, rows) ->
-                assertThat(actual.getResults().get(query))
-                    .as("%s%n%s", query, description)
-                    .containsExactlyInAnyOrderElementsOf(rows));
+    for (SqlClient client : clients) {
+      DatabaseProbe actual = new DatabaseProbe(client);
+      action.accept(actual);
+      expected
+          .getResults()
+          .forEach(
+              (query, rows) ->
+                  assertThat(actual.getResults().get(query))
+                      .as("%s%ntarget %d, %s", query, readers.indexOf(client), description)
+                      .containsExactlyInAnyOrderElementsOf(rows));
+    }
   }
 }

@@ -215,6 +215,12 @@ final class RandomObjects {
           "SELECT setval(%s%s".formatted(quoteLiteral(sequence), choose(", -2, false)", ", 20)")));
       alterObject("SEQUENCE " + sequence, roles);
     }
+    if (!functions.isEmpty()) {
+      // Only the stored calls of the last function can still tell it from this one.
+      database.tryStatement(
+          "CREATE FUNCTION %s(integer, text DEFAULT '') RETURNS integer RETURN 78"
+              .formatted(functions.getLast()));
+    }
     for (String function : functions) {
       database.tryStatement(
           "CREATE FUNCTION %s(%s) RETURNS integer RETURN 77"
