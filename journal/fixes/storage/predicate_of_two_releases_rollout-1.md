@@ -11,8 +11,12 @@ So until then, a new node refuses (55000) to create an index whose predicate has
 
 Two alternatives were only read. Computing by the old rules needs functions that nodes of 0.3.0 lack, since the predicate of a build runs on any replica. No log entry of 0.3.0 lowers the version of an index.
 
-**Remains.** A build that a node of 0.3.0 runs, and a resharding, still evaluate the predicate on the replicas of either release. So does any query during the upgrade.
+A build that a node of 0.3.0 ran, and a resharding, still evaluated the predicate on the replicas of either release. Below version 5, a new replica now refuses such a scan with 57P03, and so does a new worker of a resharding.
+The step then runs on nodes of 0.3.0, or waits for the finalization. A permanent error was rejected: it would cancel the resharding, or drop an index that is being rebuilt.
+The replica examines the bound filter (`ChangedOperations`), because an index that its transaction has not committed is in no catalog.
 
-**Test.** `ChangedPredicatesTest`; `Format4Test`.
+**Remains.** While nodes of both releases run, a query with such an operation gets, for each row, the result of the release that evaluates it. That stores nothing in an index.
 
-**Cost.** If the upgrade step that drops these indexes is skipped, inserts and updates of their tables fail on new nodes until the index is dropped or the upgrade finalized. No format changes.
+**Test.** `ChangedPredicatesTest`; `Format4Test`; `ChangedOperationsTest`; `IndexBuildTest.defersAScanWithAChangedOperationUntilFinalization`. The suite has no build of 0.3.0, so the refusal of a resharding's worker has no test in it.
+
+**Cost.** If the upgrade step that drops these indexes is skipped, inserts and updates of their tables fail on new nodes until the index is dropped or the upgrade finalized. A resharding can wait as long. No format changes.

@@ -24,6 +24,7 @@ import dev.convoy.types.Tag;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.security.SecureRandom;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link RemoteScan}s on replicas of their shards, and returns their rows in pages. */
@@ -55,6 +57,7 @@ public final class RemoteScanService {
   private final LeaderClient leaders;
   private final ShardService shards;
   private final NodeResources resources;
+  private final Supplier<ClusterVersion> clusterVersion;
   private volatile int pageBytes = PAGE_BYTES;
 
   /** The scans between two pages. The reader of a page owns its cursor, which is then not here. */
@@ -92,11 +95,16 @@ public final class RemoteScanService {
   record Page(byte[] batches, int batchCount, int nodeId, @Nullable PageId nextId) {}
 
   public RemoteScanService(
-      Transport transport, LeaderClient leaders, ShardService shards, NodeResources resources) {
+      Transport transport,
+      LeaderClient leaders,
+      ShardService shards,
+      NodeResources resources,
+      Supplier<ClusterVersion> clusterVersion) {
     localNodeId = transport.getLocalNodeId();
     this.leaders = leaders;
     this.shards = shards;
     this.resources = resources;
+    this.clusterVersion = clusterVersion;
     leaders.relayEndpoints(READ, LOOK_UP);
     for (Endpoint<PageRequest, Page> endpoint : List.of(READ, LOOK_UP)) {
       transport.registerHandler(
@@ -167,6 +175,7 @@ public final class RemoteScanService {
   }
 
   private Page servePage(PageRequest request) {
+    request.scan().requireUnchangedFilter(clusterVersion.get());
     PageId pageId = request.pageId();
     Cursor cursor = pageId == null ? new Cursor(request.scan()) : cursors.asMap().remove(pageId);
     if (cursor == null) {

@@ -168,7 +168,9 @@ public final class ClusterNode implements Cluster {
     replicas =
         new LocalReplicas(
             nodeId, host, topology, metadataService, shardService, compactionExecutor);
-    scans = new RemoteScanService(transport, leaders, shardService, resources);
+    scans =
+        new RemoteScanService(
+            transport, leaders, shardService, resources, history::getClusterVersion);
     gateway =
         new Gateway(
             config.localNode(),

@@ -33,7 +33,7 @@ final class SlowPredicate {
         ComparisonOperator.NOT_EQUAL, createCall("md5", text), new Constant(SqlType.TEXT, ""));
   }
 
-  private static Call createCall(String name, Expression... arguments) {
+  static Call createCall(String name, Expression... arguments) {
     return new Call(
         FunctionRegistry.resolve(name, Stream.of(arguments).map(Expression::type).toList()),
         List.of(arguments));

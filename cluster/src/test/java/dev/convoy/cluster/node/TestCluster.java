@@ -336,9 +336,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Erases the only metadata member, node 1, of a cluster without tables, and lowers the format of
-   * the other directories. The new log starts at the cluster version of release 0.3.0, in a new
-   * era.
+   * Erases the only metadata member, node 1, and lowers the format of the other directories. The
+   * new log starts at the cluster version of release 0.3.0, in a new era. A shard that has logged a
+   * write keeps the later version.
    */
   void resetToClusterVersion4() throws IOException {
     int[] nodeIds = members.keySet().stream().mapToInt(Integer::intValue).toArray();
@@ -354,6 +354,10 @@ final class TestCluster implements AutoCloseable {
     var _ = LossResult.awaitRecovery(this);
     try (Snapshot snapshot = getNode(1).acquireSnapshot()) {
       assertThat(snapshot.getClusterVersion()).isEqualTo(ClusterVersion.V4);
+    }
+    for (int nodeId : nodeIds) {
+      assertThat(readFormatVersion(getDirectory(nodeId).resolve("identity")))
+          .isEqualTo(ClusterVersion.V4.number());
     }
   }
 

@@ -52,14 +52,28 @@ public final class PredicateVersions {
    * other rows there than on this node.
    */
   public static void requireWritableIndex(IndexDescriptor index, ClusterVersion clusterVersion) {
-    if (!clusterVersion.isAtLeast(ClusterVersion.V5)
-        && index.predicateSql() != null
-        && hasChangedOperation(index.predicateSql())) {
+    if (!isWritableIndex(index, clusterVersion)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "cannot add rows to index \"%s\" at cluster version %d, because its predicate has an operation whose result has changed since release 0.3.0; drop the index, or run 'convoy admin finalize-upgrade'"
               .formatted(index.storage().name(), clusterVersion.number()));
     }
+  }
+
+  /** See {@link #requireWritableIndex}. */
+  public static boolean isWritableIndex(IndexDescriptor index, ClusterVersion clusterVersion) {
+    return clusterVersion.isAtLeast(ClusterVersion.V5)
+        || index.predicateSql() == null
+        || !hasChangedOperation(index.predicateSql());
+  }
+
+  /** Returns 57P03, after which a build or a resharding repeats its step and deletes nothing. */
+  public static SqlException createDeferredCopyFailure(
+      TableDescriptor table, ClusterVersion clusterVersion) {
+    return new SqlException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "an upgraded node cannot copy rows to a partial index of table \"%s\" at cluster version %d, because its predicate has an operation whose result has changed since release 0.3.0; drop the index, or run 'convoy admin finalize-upgrade'"
+            .formatted(table.name(), clusterVersion.number()));
   }
 
   public static boolean mayHaveComment(String predicateSql) {
