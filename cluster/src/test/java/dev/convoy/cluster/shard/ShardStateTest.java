@@ -15,6 +15,7 @@ import dev.convoy.storage.migration.LegacyCommand;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.write.PayloadEncoder;
+import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.RecordCodec;
@@ -22,6 +23,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -122,6 +124,32 @@ final class ShardStateTest {
     prepare();
     apply(COMMITTED, List.of());
     assertThat(state.needsLogReplay()).isFalse();
+  }
+
+  /** The leader of release 0.3.0 accepted the second insert, because its cache hid the first. */
+  @Test
+  void skipsTheCommitOfADuplicateKeyThatTheLeaderAccepted() throws Exception {
+    TableDescriptor keyed =
+        new TableDescriptor(
+            1, "public", "t", TABLE.columns(), TableDistribution.SHARDED, 0, List.of(0), List.of());
+    Batch row = new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(7L)));
+    List<ShardReply> commitReplies = new ArrayList<>();
+    for (int version = 1; version <= 2; version++) {
+      TransactionId writer = new TransactionId(1, version);
+      byte[] payload = PayloadEncoder.encodeRows(keyed, row, version);
+      apply(
+          Resolution.NONE,
+          List.of(),
+          new ShardCommand.Prepare(writer, 1, 1, keyed, new long[0], 0, payload));
+      Resolution commit =
+          new Resolution(version - 1, version, List.of(new Outcome(writer, version)));
+      commitReplies.add(apply(commit, List.of()));
+    }
+    assertThat(commitReplies.getFirst()).isInstanceOf(ShardReply.Applied.class);
+
+    KnownIssues.expectFailure(
+        "ledger-5",
+        () -> assertThat(commitReplies.getLast()).isInstanceOf(ShardReply.Applied.class));
   }
 
   /** A released build blocked both deletes, and accepted the retry of the second. */
