@@ -1,6 +1,6 @@
 # A copy of the evidence in shared memory
 
-An attempt to narrow N5 and N1 (`44d1772f`), which was undone before any release. An old image of one metadata member and the empty disk of a second lose a commit that only those two held.
+An attempt to narrow N5 and N1 (`44d1772f`), which was undone before any release. [A narrower one](commits_in_shared_memory.md) replaced it. An old image of one metadata member and the empty disk of a second lose a commit that only those two held.
 
 | Option | Result |
 |---|---|
@@ -8,7 +8,7 @@ An attempt to narrow N5 and N1 (`44d1772f`), which was undone before any release
 | Wait if the empty member's sync record is ahead of all logs | Rejected: a leader that loses its disk with an uncommitted entry leaves the same. |
 | Add the committed position to the sync record | Rejected: release 0.3.0 could not decode the record after a rollback, and data nodes have none. |
 | A second file with the node's evidence | Built, and undone. It named only committed entries, and the gate needed no new rule. |
-| Keep N1 and N5 as known issues | Chosen. |
+| Keep N1 and N5 as known issues | Chosen at that time. |
 
 Each node wrote the file ten times a second. A data node, and any node with an empty directory, merged it at its start.
 A node with a metadata replica did not, so that `confirm-disks --force` could start it.

@@ -16,4 +16,5 @@ Making every `name` a `text` in such a view was rejected: it would change the co
 **Cost.** An appended field of `ViewDescriptor`, so an affected view cannot be restored before `finalize-upgrade`. A cluster that has run 0.3.0 gets the answers of 0.2.0 back. A backup that 0.3.0 wrote has lost the distinction.
 
 **Open.** The OID of a role still changes (`KnownUpgradeIssueTest`). The conversion is a log entry that 0.3.0 has applied, and 0.3.0 shows the new OID for the resulting catalog. The catalog does not record whether that
-release has served, so restoring the old OID would break the values that were stored since. No code was tried for it. PostgreSQL's own upgrade does not keep the OIDs of constraints.
+release has served, so restoring the old OID would break the values that were stored since. One cluster can hold both OIDs of a role in columns of plain `bigint`, and `pg_roles` can show only one.
+A direct upgrade to 0.3.1 is no exception: it yields cluster version 4, at which 0.3.0 may serve. No code was tried for it. PostgreSQL's own upgrade does not keep the OIDs of constraints.

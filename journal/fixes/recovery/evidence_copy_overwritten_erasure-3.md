@@ -6,8 +6,8 @@ Found by independent test, erasure-3.
 
 **Cause.** The first start replaced the copy of the evidence with the restored disk's older evidence.
 
-**Fix.** None. [The copy is removed](../../decisions/recovery/evidence_in_shared_memory.md). This loss is therefore a case of [N5](erased_abandonment_N5.md), which is open.
+**Fix.** [The copy is removed](../../decisions/recovery/evidence_in_shared_memory.md). [The sync record now names the commit](../../decisions/recovery/commits_in_shared_memory.md), and keeps it until the replica has passed its gate.
 
-**Test.** `KnownDiskIssueTest.servesOlderStateOfRebootedMachineBesideErasedDisk` is expected to fail.
+**Test.** The second case of `RestoredClusterTest.reportsTheLossIfOneMachineHasNotRebooted`, which was seen failing without the fix.
 
 **Cost.** None.

@@ -10,4 +10,4 @@ Found by independent test, erasure-1.
 
 **Test.** `RestoredClusterTest.servesTheRowsOfANodeThatWasRemovedAfterTheBackup`.
 
-**Cost.** N1 and N5 have their wider conditions again.
+**Cost.** N1 and N5 had their wider conditions again, until [a second attempt](../../decisions/recovery/commits_in_shared_memory.md).

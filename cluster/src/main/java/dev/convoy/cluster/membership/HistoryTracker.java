@@ -85,6 +85,12 @@ public final class HistoryTracker {
 
   /** Records the mark in a reply of a leader that has checked this node's own mark. */
   public synchronized void observeMark(HistoryMark observed) {
+    mergeMark(observed);
+    isMarkVerified = true;
+  }
+
+  /** Records a mark that this node has seen, possibly in an earlier process. */
+  public synchronized void mergeMark(HistoryMark observed) {
     LogPosition position = observed.position();
     mergeKnowledge(
         new ClusterKnowledge(
@@ -92,7 +98,6 @@ public final class HistoryTracker {
     if (mark.position().isBefore(position)) {
       mark = observed;
     }
-    isMarkVerified = true;
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Membership;
+import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,16 @@ public abstract class LocalMembership implements Membership {
   @Override
   public int getLocalNodeId() {
     return localNodeId;
+  }
+
+  @Override
+  public long getClusterId() {
+    return history.getKnowledge().clusterId();
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return history.getClusterVersion();
   }
 
   @Override

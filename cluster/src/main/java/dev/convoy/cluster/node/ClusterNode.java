@@ -57,6 +57,7 @@ import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -94,6 +95,7 @@ public final class ClusterNode implements Cluster {
   private final PeerDirectory peers;
   private final PeerStateExchange exchange;
   private final HistoryTracker history;
+  private final MarkFile markFile;
   private final RecoveryCommands commands;
   private final HeartbeatSender heartbeats;
   private final GroupReconciler groups;
@@ -150,6 +152,13 @@ public final class ClusterNode implements Cluster {
             syncRecordFile,
             config.electionTimeout(),
             raftExecutor);
+    markFile = new MarkFile(syncRecordFile, history);
+    // Release 0.3.0 may have run on a directory of format 4 without updating the mark. A metadata
+    // member reports its sync record instead, which confirm-disks --force can override.
+    if (directory.getFormatVersion().isAtLeast(ClusterVersion.V5)
+        && !host.hasFiles(Topology.METADATA_GROUP_ID)) {
+      markFile.restoreMark();
+    }
     metadataService =
         new MetadataService(
             transport,
@@ -304,6 +313,7 @@ public final class ClusterNode implements Cluster {
           shardService.checkDiskSpace();
           shardService.checkReservations();
         });
+    threads.repeat("mark", TICK, markFile::saveMark);
     threads.repeat("format", TICK, () -> directory.raiseFormatVersion(history.getClusterVersion()));
     threads.repeat(
         "placement",
@@ -582,6 +592,7 @@ public final class ClusterNode implements Cluster {
     threads.stopLoops();
     host.close();
     threads.close();
+    markFile.saveMark();
     syncRecordFile.close();
     shardService.releaseMemory();
     try (directory) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.ClusterVersion;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,12 @@ public interface Membership {
   int KEPT_INCARNATION_COUNT = 16;
 
   int getLocalNodeId();
+
+  /** Returns 0 until this node has heard of a cluster. */
+  long getClusterId();
+
+  /** Returns the highest version that the cluster is known to have had. */
+  ClusterVersion getClusterVersion();
 
   /** Returns the random id of this process. */
   long getIncarnation();

@@ -163,10 +163,24 @@ final class PollResult {
     return hasRetiredMajorityWith(this::hasLostEntries);
   }
 
-  /** As {@link #hasLostMajority}, but also counts the logs that are behind their sync records. */
+  /**
+   * As {@link #hasLostMajority}, but also counts the logs that are behind their sync records. If
+   * every member has answered, one record of a commit that no log has proves the same.
+   */
   boolean hasRolledBackMajority() {
-    return hasRetiredMajorityWith(
-        id -> hasLostEntries(id) || isRecoveringFrom(id, state -> state == DiskState.ROLLED_BACK));
+    return lacksRecordedCommit()
+        || hasRetiredMajorityWith(
+            id ->
+                hasLostEntries(id)
+                    || isRecoveringFrom(id, state -> state == DiskState.ROLLED_BACK));
+  }
+
+  /** Beside a running majority, the record belongs to a history that the group has already left. */
+  private boolean lacksRecordedCommit() {
+    return hasRestartedMajority()
+        && statuses.values().stream()
+            .flatMap(status -> Stream.ofNullable(status.missingCommit()))
+            .anyMatch(getLastPosition()::isBefore);
   }
 
   private boolean hasRetiredMajorityWith(Predicate<Integer> filter) {

@@ -8,6 +8,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.File;
 import java.io.IOException;
@@ -278,9 +279,28 @@ public final class RaftHost implements AutoCloseable {
   public ReplicaStatus answerPoll(int senderId, Poll poll) {
     int groupId = poll.groupId();
     if (!replicas.containsKey(groupId) && !hasFiles(groupId)) {
-      return ReplicaStatus.createAbsent(findSuccessors(groupId));
+      return addMissingCommit(groupId, ReplicaStatus.createAbsent(findSuccessors(groupId)));
     }
     return getReplica(groupId).answerPoll(senderId, poll);
+  }
+
+  /** Returns {@code status} with the commit that the sync record names and its log lacks. */
+  ReplicaStatus addMissingCommit(int groupId, ReplicaStatus status) {
+    if (groupId >= 0 || status.isRunning()) {
+      return status;
+    }
+    syncRecordFile.ensureOpen(membership.getClusterId());
+    return syncRecordFile
+        .findCommitAfter(status.lastPosition())
+        .map(status::withMissingCommit)
+        .orElse(status);
+  }
+
+  /** Call before an applied entry is acknowledged. Release 0.3.0 cannot read such a record. */
+  void recordCommit(int groupId, LogPosition position) {
+    if (groupId < 0 && membership.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      syncRecordFile.recordCommit(position);
+    }
   }
 
   /** Returns why replicas are waiting in their recovery gates, by group id. */

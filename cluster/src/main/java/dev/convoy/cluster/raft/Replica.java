@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -217,15 +218,17 @@ public final class Replica<S extends ReplicatedState> {
   private ReplicaStatus getStatus() {
     Session<S> current = getSession();
     LogPosition position = current.getLog().getLastPosition();
-    return new ReplicaStatus(
-        getPhase(current.running()),
-        Math.max(current.disk().getVotes().getTerm(), position.term()),
-        position,
-        position.index() == 0
-            ? Voters.NONE
-            : PeerIds.toVoters(current.getLog().getLastConfiguration()),
-        host.findSuccessors(groupId),
-        diskState);
+    ReplicaStatus status =
+        new ReplicaStatus(
+            getPhase(current.running()),
+            Math.max(current.disk().getVotes().getTerm(), position.term()),
+            position,
+            position.index() == 0
+                ? Voters.NONE
+                : PeerIds.toVoters(current.getLog().getLastConfiguration()),
+            host.findSuccessors(groupId),
+            diskState);
+    return host.addMissingCommit(groupId, status);
   }
 
   private Phase getPhase(@Nullable RunningReplica<S> running) {
@@ -475,9 +478,13 @@ public final class Replica<S extends ReplicatedState> {
       try {
         logRepair.repairLog(corruptFiles.isEmpty());
         updateDiskState(getSession().disk(), recorder);
+        ReplicaStatus local = getStatus();
         RecoveryDecision.Start start =
-            requireStart(
-                recovery.decide(getStatus(), Duration.ofNanos(System.nanoTime() - startNanos)));
+            requireStart(recovery.decide(local, Duration.ofNanos(System.nanoTime() - startNanos)));
+        // An empty node finds its sync record only once a peer has told it the cluster id.
+        if (!Objects.equals(local.missingCommit(), getStatus().missingCommit())) {
+          throw Futures.createUnavailable("the sync record was found during the poll");
+        }
         if (recorder != null && diskState == DiskState.INTACT) {
           // The disk must stay intact if the process is killed while it replaces entries.
           recorder.startRecording();

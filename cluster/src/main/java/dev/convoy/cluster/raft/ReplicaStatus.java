@@ -1,6 +1,7 @@
 package dev.convoy.cluster.raft;
 
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param voters the last configuration in the log, committed or not
  * @param successors the configuration that let this node delete an earlier replica of the group
  * @param diskState a running replica reports that of its start until it has become current
+ * @param missingCommit a committed entry after {@code lastPosition} that the sync record names;
+ *     null for a running replica
  */
 @Tag("ReplicaStatus")
 public record ReplicaStatus(
@@ -19,7 +22,18 @@ public record ReplicaStatus(
     LogPosition lastPosition,
     Voters voters,
     @Nullable Successors successors,
-    DiskState diskState) {
+    DiskState diskState,
+    @Appended @Nullable LogPosition missingCommit) {
+  public ReplicaStatus(
+      Phase phase,
+      long term,
+      LogPosition lastPosition,
+      Voters voters,
+      @Nullable Successors successors,
+      DiskState diskState) {
+    this(phase, term, lastPosition, voters, successors, diskState, null);
+  }
+
   public ReplicaStatus(
       Phase phase,
       long term,
@@ -35,6 +49,10 @@ public record ReplicaStatus(
 
   public static ReplicaStatus createAbsent(@Nullable Successors successors) {
     return new ReplicaStatus(Phase.ABSENT, 0, LogPosition.START, Voters.NONE, successors);
+  }
+
+  public ReplicaStatus withMissingCommit(LogPosition position) {
+    return new ReplicaStatus(phase, term, lastPosition, voters, successors, diskState, position);
   }
 
   /** The topology can be ahead of the group, so only the group's leader can confirm a removal. */

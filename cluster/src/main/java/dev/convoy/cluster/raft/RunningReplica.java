@@ -73,7 +73,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     this.state = state;
     stallTimeout = host.getElectionTimeout().multipliedBy(3).dividedBy(2);
     node = new JRaftNode(options, disk.getLog());
-    applier = new StateApplier(node, state, host, restarter);
+    applier = new StateApplier(node, state, host, options.getGroupId(), restarter);
     election = new EarlyElection(options, node, disk.getVotes());
     failures = new ReplicaFailures(host.getLocalNodeId(), node);
     appliedPosition = new AppliedPosition(node, disk, applier, failures);

@@ -32,6 +32,7 @@ final class StateApplier extends StateMachineAdapter {
   private final JRaftNode node;
   private final ReplicatedState state;
   private final RaftHost host;
+  private final int groupId;
   private final Runnable failureListener;
   private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
   private volatile long appliedIndex;
@@ -51,10 +52,12 @@ final class StateApplier extends StateMachineAdapter {
     }
   }
 
-  StateApplier(JRaftNode node, ReplicatedState state, RaftHost host, Runnable failureListener) {
+  StateApplier(
+      JRaftNode node, ReplicatedState state, RaftHost host, int groupId, Runnable failureListener) {
     this.node = node;
     this.state = state;
     this.host = host;
+    this.groupId = groupId;
     this.failureListener = failureListener;
   }
 
@@ -99,13 +102,12 @@ final class StateApplier extends StateMachineAdapter {
     for (; entries.hasNext(); entries.next()) {
       Object reply;
       stateId = null;
+      LogPosition position = new LogPosition(entries.getTerm(), entries.getIndex());
+      host.recordCommit(groupId, position);
       try {
         // An empty entry is a no-op.
         byte[] command = getBytes(entries.getData());
-        reply =
-            command.length == 0
-                ? command
-                : state.apply(command, new LogPosition(entries.getTerm(), entries.getIndex()));
+        reply = command.length == 0 ? command : state.apply(command, position);
       } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
         LOG.error("Cannot apply entry {} of {}", entries.getIndex(), node.getGroupId(), e);
         reportIfFatal(e);

@@ -2,11 +2,13 @@ package dev.convoy.cluster.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import dev.convoy.cluster.SyncRecordLocation;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -45,15 +47,20 @@ public final class SyncRecordFile implements AutoCloseable {
   private final long incarnation;
   private RecordedProcesses processes;
   private @Nullable SyncRecord syncRecord;
+  private @Nullable LogPosition committedPosition;
   private @Nullable OpenFile file;
   private boolean hasLoggedFailure;
   private boolean isKnownAbsent;
 
   private record OpenFile(Path path, RandomAccessFile handle) {}
 
+  /** {@code committedPosition} is the last entry that the replica applied at cluster version 5. */
   @Tag("Content")
   private record Content(
-      String dataDirectory, RecordedProcesses processes, SyncRecord syncRecord) {}
+      String dataDirectory,
+      RecordedProcesses processes,
+      SyncRecord syncRecord,
+      @Appended @Nullable LogPosition committedPosition) {}
 
   /** With a null {@code location}, the record ends with this process. */
   public SyncRecordFile(
@@ -79,12 +86,11 @@ public final class SyncRecordFile implements AutoCloseable {
     }
     close();
     try {
-      int nameChecksum = computeChecksum(location.clusterName().getBytes(UTF_8));
-      Path directory = createPrivateDirectory(location.sharedMemoryDirectory());
-      Path path = directory.resolve("%016x-node%d-%08x".formatted(clusterId, nodeId, nameChecksum));
+      Path path = findPath(clusterId).orElseThrow();
       if (syncRecord != null || Files.exists(path)) {
         openFile(path);
-        DurableFiles.listDirectory(directory).forEach(this::deleteIfOrphaned);
+        DurableFiles.listDirectory(requireNonNull(path.getParent()))
+            .forEach(this::deleteIfOrphaned);
       } else {
         isKnownAbsent = true;
       }
@@ -93,11 +99,23 @@ public final class SyncRecordFile implements AutoCloseable {
     }
   }
 
+  /** Returns the path of the file, and creates its directory. Needs a location and a cluster id. */
+  public Optional<Path> findPath(long clusterId) throws IOException {
+    if (location == null || clusterId == 0) {
+      return Optional.empty();
+    }
+    int nameChecksum = computeChecksum(location.clusterName().getBytes(UTF_8));
+    return Optional.of(
+        createPrivateDirectory(location.sharedMemoryDirectory())
+            .resolve("%016x-node%d-%08x".formatted(clusterId, nodeId, nameChecksum)));
+  }
+
   private void openFile(Path path) throws IOException {
     file = new OpenFile(path, new RandomAccessFile(path.toFile(), "rw"));
     Content saved = readContent(path).orElse(null);
     if (syncRecord == null && saved != null) {
       syncRecord = saved.syncRecord();
+      committedPosition = saved.committedPosition();
       processes = saved.processes().withWaitingProcess(incarnation);
     }
     if (syncRecord != null) {
@@ -136,6 +154,34 @@ public final class SyncRecordFile implements AutoCloseable {
     return Optional.ofNullable(syncRecord);
   }
 
+  /** Returns the last entry that is recorded as committed, if it is after {@code logEnd}. */
+  synchronized Optional<LogPosition> findCommitAfter(LogPosition logEnd) {
+    return Optional.ofNullable(committedPosition).filter(logEnd::isBefore);
+  }
+
+  /**
+   * Records that the entry at {@code position} is committed. A failure only loses that evidence.
+   */
+  synchronized void recordCommit(LogPosition position) {
+    if (syncRecord == null
+        || (committedPosition != null && !committedPosition.isBefore(position))) {
+      return;
+    }
+    committedPosition = position;
+    try {
+      writeRecord(syncRecord);
+    } catch (IOException e) {
+      logFailure(e);
+    }
+  }
+
+  /** Makes the next write omit a recorded commit that is after {@code logEnd}. */
+  synchronized void discardCommitAfter(LogPosition logEnd) {
+    if (findCommitAfter(logEnd).isPresent()) {
+      committedPosition = null;
+    }
+  }
+
   synchronized RecordedProcesses getProcesses() {
     return processes;
   }
@@ -155,7 +201,9 @@ public final class SyncRecordFile implements AutoCloseable {
     if (file == null) {
       return;
     }
-    byte[] body = RecordCodec.encode(new Content(dataDirectory.toString(), processes, newRecord));
+    byte[] body =
+        RecordCodec.encode(
+            new Content(dataDirectory.toString(), processes, newRecord, committedPosition));
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + body.length);
     buffer.putInt(computeChecksum(body)).putInt(body.length).put(body);
     try {

@@ -73,6 +73,8 @@ final class SyncRecorder implements SyncListener {
     if (classifyDisk() != DiskState.INTACT) {
       diskToken = new SecureRandom().nextLong(1, Long.MAX_VALUE);
       DurableFiles.writeFile(tokenFile, Longs.toByteArray(diskToken));
+      // The gate has let the group continue without such a commit.
+      file.discardCommitAfter(disk.getLastPosition());
     }
     // A poll can raise the term meanwhile.
     synchronized (disk.getVotes()) {

@@ -24,7 +24,7 @@ final class KnownDiskIssueTest {
   void servesOlderStateAfterAllDisksAreRestoredAndRebooted() throws Exception {
     try (TestCluster cluster = RestoredClusterTest.startSeparateNodes(directory)) {
       Accounts accounts = RestoredClusterTest.rollBackNodes(cluster, 1, 2);
-      cluster.clearSharedMemory(1);
+      cluster.clearSharedMemory(1, 2);
       cluster.start(1, 2);
       cluster.waitUntilUp();
       Map<Long, Long> rows = accounts.read(1);
@@ -40,7 +40,7 @@ final class KnownDiskIssueTest {
       Accounts accounts = RestoredClusterTest.commitWithoutThirdNode(cluster);
       cluster.restoreDisk(2);
       cluster.eraseDisk(1);
-      cluster.clearSharedMemory(2);
+      cluster.clearSharedMemory(1, 2);
       cluster.start(1, 2, 3);
       cluster.waitUntilUp();
       Map<Long, Long> rows = accounts.read(3);

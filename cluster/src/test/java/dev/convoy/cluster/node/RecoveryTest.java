@@ -212,6 +212,7 @@ final class RecoveryTest {
       cluster.clearSharedMemory(1);
       if (isShardOnlyEvidence) {
         Files.delete(cluster.getDirectory(2).resolve("evidence"));
+        cluster.clearSharedMemory(2);
       }
       cluster.start(1);
       cluster.waitUntilUp();

@@ -43,9 +43,11 @@ final class RestoredClusterTest {
     }
   }
 
-  @Test
-  void servesTheRowsOfANodeThatWasRemovedAfterTheBackup(@TempDir Path directory)
-      throws IOException {
+  /** Without the sync record of node 1, only the marks of the data nodes show the loss. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesTheRowsOfANodeThatWasRemovedAfterTheBackup(
+      boolean isMetadataRebooted, @TempDir Path directory) throws IOException {
     try (TestCluster cluster =
         new TestCluster(directory, 3, 2, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
@@ -54,8 +56,10 @@ final class RestoredClusterTest {
       cluster.getNode(1).removeNode(3);
       TestCluster.waitUntil("node 3 knows of its removal", () -> cluster.getNode(3).isRetired(3));
       restoreNodes(cluster, 1, 2, 3);
+      if (isMetadataRebooted) {
+        cluster.clearSharedMemory(1);
+      }
       cluster.start(1, 2, 3);
-      TestCluster.waitUntil("node 1 has found the loss", () -> cluster.countLostReplicas(1) > 0);
       cluster.acceptDataLoss(1);
 
       assertThat(LossResult.awaitRecovery(cluster).damagedNames()).isEmpty();
@@ -78,10 +82,41 @@ final class RestoredClusterTest {
     }
   }
 
-  /** Leaves all nodes stopped. Node 3 and the backup of node 2 lack the acknowledged rows. */
+  /** Only the sync record of node 1 shows the commit. An erased disk is the second case. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsTheLossIfOneMachineHasNotRebooted(boolean isErased, @TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = commitWithoutThirdNode(cluster);
+      cluster.restoreDisk(1);
+      cluster.restoreDisk(2);
+      cluster.clearSharedMemory(2);
+      if (isErased) {
+        // The start on the old disk must keep the record.
+        cluster.start(1);
+        cluster.stop(1);
+        cluster.eraseDisk(1);
+      }
+      cluster.start(1, 2, 3);
+      TestCluster.waitUntil("node 2 has found the loss", () -> cluster.countLostReplicas(2) > 0);
+      assertFailsWith(SqlState.DATA_CORRUPTED, () -> accounts.read(3));
+      cluster.acceptDataLoss(1);
+      assertThat(LossResult.awaitRecovery(cluster).damagedNames()).isEmpty();
+      accounts.commitInsert(1, 0, 1);
+
+      cluster.stop(1, 2, 3);
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(3)).hasSize(1);
+    }
+  }
+
+  /** Leaves all nodes stopped. Node 3 and the backups of the others lack the acknowledged rows. */
   static Accounts commitWithoutThirdNode(TestCluster cluster) throws IOException {
     Accounts accounts = Accounts.create(cluster, "accounts");
     cluster.stop(1, 2, 3);
+    cluster.backUpDisk(1);
     cluster.backUpDisk(2);
     cluster.start(1, 2);
     TestCluster.waitUntil(

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.simulation;
 
 import com.google.common.collect.Sets;
+import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CleanShutdown;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
@@ -241,7 +242,7 @@ final class ModelRaft {
       LogPosition position = entry.position();
       if (position.term() == log.term
           && entry.voters().hasQuorum(id -> matchIndexes.getOrDefault(id, 0) >= position.index())) {
-        commitIndex = (int) position.index();
+        commitThrough((int) position.index());
       }
     }
     if (isLeader()
@@ -275,8 +276,15 @@ final class ModelRaft {
     silentTickCount = 0;
     forcedVoters = null;
     log.copyEntriesAfter(matchIndex, leader.log);
-    commitIndex = Math.max(commitIndex, leader.commitIndex);
+    commitThrough(Math.max(commitIndex, leader.commitIndex));
     return true;
+  }
+
+  private void commitThrough(int index) {
+    commitIndex = index;
+    if (groupId == Topology.METADATA_GROUP_ID) {
+      process.memory.recordCommit(log.entries.get(index).position());
+    }
   }
 
   private List<ModelRaft> listPeers() {

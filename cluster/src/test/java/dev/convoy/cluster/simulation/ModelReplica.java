@@ -73,13 +73,15 @@ final class ModelReplica {
   }
 
   private ReplicaStatus getStatus() {
-    return new ReplicaStatus(
-        getPhase(),
-        log.term,
-        log.getLastPosition(),
-        log.entries.getLast().voters(),
-        process.disk.successors.get(groupId),
-        raft != null && raft.listCommitted().size() > 1 ? DiskState.UNKNOWN : diskState);
+    return process.memory.addMissingCommit(
+        groupId,
+        new ReplicaStatus(
+            getPhase(),
+            log.term,
+            log.getLastPosition(),
+            log.entries.getLast().voters(),
+            process.disk.successors.get(groupId),
+            raft != null && raft.listCommitted().size() > 1 ? DiskState.UNKNOWN : diskState));
   }
 
   private ReplicaStatus.Phase getPhase() {

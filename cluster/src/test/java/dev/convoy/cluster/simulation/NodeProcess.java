@@ -47,6 +47,11 @@ final class NodeProcess implements TopologyHolder {
     membership = new ModelMembership(this, exchange);
     memory = world.memories.computeIfAbsent(nodeId, _ -> new SharedMemory());
     memory.processes = memory.processes.withWaitingProcess(membership.getIncarnation());
+    if (!world.isReleasedProtocol
+        && memory.mark.clusterId() == history.getKnowledge().clusterId()
+        && !disk.logs.containsKey(Topology.METADATA_GROUP_ID)) {
+      history.mergeMark(memory.mark);
+    }
   }
 
   @Override
@@ -93,7 +98,9 @@ final class NodeProcess implements TopologyHolder {
     return disk.logs.containsKey(groupId)
         ? Optional.ofNullable(replicas.get(groupId))
             .map(replica -> replica.answerPoll(senderId, poll))
-        : Optional.of(ReplicaStatus.createAbsent(disk.successors.get(groupId)));
+        : Optional.of(
+            memory.addMissingCommit(
+                groupId, ReplicaStatus.createAbsent(disk.successors.get(groupId))));
   }
 
   Optional<ModelMetadata> findMetadataLeader() {
@@ -208,6 +215,7 @@ final class NodeProcess implements TopologyHolder {
   }
 
   private void reconcileReplicas() {
+    memory.mark = history.getMark();
     if (topology.version() > disk.topology.version() || world.random.nextInt(4) == 0) {
       saveEvidence();
     }

@@ -1,14 +1,21 @@
 package dev.convoy.cluster.simulation;
 
+import dev.convoy.cluster.membership.HistoryMark;
+import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DiskState;
+import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.RecordedProcesses;
+import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.cluster.raft.SyncRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The sync record on one machine. */
+/** The sync record and the history mark on one machine. */
 final class SharedMemory {
   RecordedProcesses processes = RecordedProcesses.NONE;
+  HistoryMark mark = HistoryMark.NONE;
   private @Nullable SyncRecord syncRecord;
+
+  private LogPosition committedPosition = LogPosition.START;
 
   /** The log whose writes update the record, if a process on this machine runs it. */
   private Disk.@Nullable Log recordedLog;
@@ -22,8 +29,23 @@ final class SharedMemory {
   void startRecording(Disk.Log log, long newDiskToken) {
     if (classifyDisk(log) != DiskState.INTACT) {
       log.diskToken = newDiskToken;
+      if (log.getLastPosition().isBefore(committedPosition)) {
+        committedPosition = LogPosition.START;
+      }
     }
     recordedLog = log;
+  }
+
+  void recordCommit(LogPosition position) {
+    committedPosition = committedPosition.max(position);
+  }
+
+  ReplicaStatus addMissingCommit(int groupId, ReplicaStatus status) {
+    return groupId == Topology.METADATA_GROUP_ID
+            && !status.isRunning()
+            && status.lastPosition().isBefore(committedPosition)
+        ? status.withMissingCommit(committedPosition)
+        : status;
   }
 
   void stopRecording() {
