@@ -2,14 +2,18 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.runtime.DurableFiles;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +37,7 @@ class Format4Test {
         assertThat(client.queryValue("SELECT state FROM convoy.subscriptions"))
             .isEqualTo("disabled");
         checkRulesBeforeFinalization(client);
+        checkNoIdIsStored(client, cluster.getDataDirectory(1));
       }
     }
   }
@@ -58,6 +63,41 @@ class Format4Test {
     client.assertFails(
         "55000",
         "CREATE TABLE towns (id integer, name text); CREATE INDEX ON towns (id) WHERE name ~ '[[:upper:]]'");
+  }
+
+  /** A metadata member of release 0.3.0 would reject an entry that an upgraded one applies. */
+  private static void checkNoIdIsStored(SqlClient client, Path dataDirectory)
+      throws IOException, SQLException {
+    client.execute(
+        """
+        CREATE TYPE grade AS ENUM ('low');
+        CREATE DOMAIN town AS text DEFAULT fold_name('A') CHECK (fold_name(VALUE) <> '');
+        CREATE FUNCTION fold_twice(name text DEFAULT fold_name('B')) RETURNS text
+          RETURN fold_name(name)::town || 'low'::grade;
+        CREATE TABLE ranks (name text DEFAULT fold_name('C') CHECK (name::town <> ''), level grade);
+        CREATE INDEX ON ranks (name) WHERE level = 'low'::grade;
+        CREATE POLICY named ON ranks USING (fold_name(name) <> '');
+        CREATE VIEW folded_ranks AS SELECT fold_twice(name), 'low'::grade FROM ranks
+        """);
+    client.execute(
+        "CREATE FUNCTION list_grades() RETURNS SETOF grade BEGIN ATOMIC SELECT 'low'::grade; END");
+    assertThat(client.queryValue("SELECT fold_twice()")).isEqualTo("blow");
+    client.execute(
+        """
+        ALTER FUNCTION fold_name RENAME TO fold_text;
+        CREATE FUNCTION fold_text(code integer) RETURNS town RETURN code::text::town;
+        CREATE MATERIALIZED VIEW saved_ranks AS SELECT fold_text(name) FROM ranks;
+        ALTER TABLE ranks ADD COLUMN seat town DEFAULT fold_text(1);
+        ALTER TYPE grade RENAME TO rating
+        """);
+    assertThat(client.queryValue("SELECT fold_twice()")).isEqualTo("blow");
+    StringBuilder log = new StringBuilder();
+    for (Path file : DurableFiles.listDirectory(dataDirectory.resolve("replicas/metadata/log"))) {
+      log.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+    }
+    assertThat(Pattern.compile("folded_ranks|pg_id_\\d+").matcher(log).results())
+        .extracting(MatchResult::group)
+        .containsOnly("folded_ranks");
   }
 
   private static void checkDatabase(TestCluster cluster) throws IOException, SQLException {

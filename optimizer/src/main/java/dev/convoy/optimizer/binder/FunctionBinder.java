@@ -185,6 +185,7 @@ record FunctionBinder(BindingContext context) {
                 Parameters.createValues(List.of()),
                 ReadListener.NONE,
                 PolicyProvider.NONE));
+    scope.context().definitionRules = context.definitionRules;
     scope.context().skipsFunctionBodies = true;
     scope.context().readListener =
         (schema, name, view) -> {
