@@ -10,4 +10,4 @@ Found by independent test, rollout-3.
 
 **Test.** `unread_operator_errors.slt`; `RandomErrorTest`.
 
-**Cost.** In the second execution, after an error, the function starts twice for each row; not measured. A node of 0.3.0 lacks the check, so during a rolling upgrade such a query can fail with `42883` instead of `22023`.
+**Cost.** In the second execution, after an error, the function starts twice for each row; not measured. A node of 0.3.0 lacks the check, so it is used only after `finalize-upgrade`.

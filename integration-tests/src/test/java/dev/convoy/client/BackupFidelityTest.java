@@ -385,6 +385,32 @@ class BackupFidelityTest {
     }
   }
 
+  /** conduit-9. */
+  @Test
+  void keepsTheSettingsOfARoleInTheDatabaseApart() throws Exception {
+    client.execute(
+        """
+        CREATE USER clerk; ALTER ROLE clerk IN DATABASE convoy SET app.tenant = 5; ALTER ROLE clerk SET app.tenant = 6;
+        ALTER ROLE clerk IN DATABASE convoy SET statement_timeout = '10min'""");
+    try (SqlClient clerk = cluster.connectAs(1, "clerk")) {
+      clerk.execute(
+          "ALTER ROLE clerk IN DATABASE convoy SET statement_timeout = '5min'; ALTER ROLE clerk SET statement_timeout = '6min'");
+      clerk.assertFails("42501", "ALTER ROLE clerk SET statement_timeout = '11min'");
+    }
+    takeBackup(directory);
+    TransferCommands.clearCluster(client);
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    for (String expected : List.of("5|5min", "6|6min")) {
+      try (SqlClient clerk = cluster.connectAs(1, "clerk")) {
+        assertThat(
+                clerk.queryValue(
+                    "SELECT current_setting('app.tenant'), current_setting('statement_timeout')"))
+            .isEqualTo(expected);
+      }
+      client.execute("ALTER ROLE clerk IN DATABASE convoy RESET ALL");
+    }
+  }
+
   @Test
   void keepsTheOwnSettingsOfARoleApartFromItsLimits() throws Exception {
     client.execute(

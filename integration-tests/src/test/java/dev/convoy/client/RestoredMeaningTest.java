@@ -140,6 +140,32 @@ final class RestoredMeaningTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--directory", "--repository"})
+  void keepsTheResultTablesAndSearchPathsOfFunctions(String kind) throws SQLException {
+    try (SqlClient original = connectToEmpty(source);
+        SqlClient restored = connectToEmpty(target)) {
+      original.execute(
+          """
+          CREATE SCHEMA west; CREATE TABLE west.trips (origin text);
+          CREATE TABLE old_trips AS SELECT 'OSL'::text AS origin, 'HAM'::text AS target;
+          CREATE VIEW all_trips AS TABLE old_trips;
+          CREATE FUNCTION west.list_trips() RETURNS SETOF old_trips STABLE LANGUAGE sql AS 'TABLE public.all_trips';
+          CREATE FUNCTION west.get_origin() RETURNS text STABLE SET search_path = west
+            RETURN (SELECT concat(origin, current_schema) FROM west.list_trips() JOIN old_trips USING (origin));
+          CREATE VIEW origins AS SELECT origin, west.get_origin() FROM west.list_trips();
+          ALTER TABLE old_trips RENAME TO trips; ALTER TABLE trips RENAME origin TO swap;
+          ALTER TABLE trips RENAME target TO origin; ALTER TABLE trips RENAME swap TO target""");
+      runCommand(source, "backup", kind, directory.resolve("backup")).getCheckedOutput();
+      runCommand(target, "restore", kind, directory.resolve("backup")).getCheckedOutput();
+      for (SqlClient client : List.of(original, restored)) {
+        client.execute("ALTER TABLE trips RENAME origin TO port");
+        assertThat(client.queryValue("SELECT origins.*, port FROM origins, west.list_trips()"))
+            .isEqualTo("OSL|OSLwest|HAM");
+      }
+    }
+  }
+
   @Test
   void backsUpTheRolesDespiteADefaultRole() throws SQLException {
     try (SqlClient original = connectToEmpty(source);

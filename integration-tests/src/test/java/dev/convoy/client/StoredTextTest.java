@@ -285,6 +285,18 @@ final class StoredTextTest {
     client.assertFails("23502", "SELECT get_code(NULL)");
   }
 
+  /** conduit-9. */
+  @Test
+  void keepsThePaddedTypeOfLiteralsAcrossAChangeOfType() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE ports (code char(4) DEFAULT 'ab ' CHECK (code <> 'cd '), codes char(4)[] DEFAULT '{"ef "}');
+        ALTER TABLE ports ALTER code TYPE text, ALTER codes TYPE text[]""");
+    assertThat(client.queryValue("INSERT INTO ports DEFAULT VALUES RETURNING *"))
+        .isEqualTo("ab|{ef}");
+    client.assertFails("23514", "INSERT INTO ports VALUES ('cd')");
+  }
+
   /** tally-6. */
   @Test
   void readsAPreparedTimeAgainOnlyForOtherSchemas() throws SQLException {

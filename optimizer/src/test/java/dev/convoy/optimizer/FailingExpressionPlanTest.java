@@ -2,19 +2,41 @@ package dev.convoy.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.rewrite.ErrorColumns;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FailingExpressionPlanTest {
   private final TestPlanner planner = TestPlanner.createForCluster();
+
+  /** tally-3. */
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, true"})
+  void checksTheArgumentsOfASetOnlyIfEachWorkerCan(int version, boolean expectsCheck) {
+    BoundQuery query =
+        planner.bindQuery("SELECT count(*) FROM shipments, jsonb_array_elements(to_jsonb(cost))");
+    PlanNode plan =
+        ErrorColumns.rewrite(
+            query.plan(),
+            Set.of(SqlState.INVALID_PARAMETER_VALUE),
+            query.ids(),
+            EvaluationContext.DEFAULT,
+            new ClusterVersion(version));
+    assertThat(plan.toString().contains("check_set_")).isEqualTo(expectsCheck);
+  }
 
   /** binder-4. */
   @ParameterizedTest

@@ -51,8 +51,12 @@ record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
             settings.usesIndexes()));
   }
 
+  BoundQuery bindQuery(String sql) {
+    return (BoundQuery) catalog.bindStatement(sql);
+  }
+
   OptimizedPlan optimizeQuery(String sql) {
-    BoundQuery query = (BoundQuery) catalog.bindStatement(sql);
+    BoundQuery query = bindQuery(sql);
     return Optimizer.optimize(
         query.plan(), query.ids(), catalog, settings, EvaluationContext.DEFAULT);
   }

@@ -1,7 +1,9 @@
 package dev.convoy.cluster.access;
 
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param validUntil the timestamp from which it cannot log in
  * @param settings the parameter values that a superuser has given its sessions
  * @param ownSettings those that it has chosen itself
+ * @param databaseSettings null if it has none, as is the case below cluster version 5
  */
 @Tag("Role")
 public record Role(
@@ -32,10 +35,17 @@ public record Role(
     @Nullable Long validUntil,
     Map<String, String> settings,
     Map<String, String> ownSettings,
-    boolean bypassesRowSecurity) {
+    boolean bypassesRowSecurity,
+    @Appended @Nullable DatabaseSettings databaseSettings) {
+  /** The values of ALTER ROLE ... IN DATABASE, which override those without that clause. */
+  @Tag("RoleDatabaseSettings")
+  public record DatabaseSettings(Map<String, String> settings, Map<String, String> ownSettings) {
+    private static final DatabaseSettings EMPTY = new DatabaseSettings(Map.of(), Map.of());
+  }
+
   /** The superuser that every cluster has. */
   public static final Role ADMINISTRATOR =
-      new Role("convoy", 0, true, true, null, Set.of(), -1, null, Map.of(), Map.of(), false);
+      new Role("convoy", 0, true, true, null, Set.of(), -1, null, Map.of(), Map.of(), false, null);
 
   /** The grantee that stands for all roles. */
   public static final String PUBLIC_NAME = "public";
@@ -51,6 +61,7 @@ public record Role(
     public final Set<String> groupNames;
     public final Map<String, String> settings;
     public final Map<String, String> ownSettings;
+    public final DatabaseSettings databaseSettings;
 
     private Builder(Role role) {
       canLogin = role.canLogin;
@@ -62,12 +73,17 @@ public record Role(
       groupNames = new TreeSet<>(role.groupNames);
       settings = new TreeMap<>(role.settings);
       ownSettings = new TreeMap<>(role.ownSettings);
+      databaseSettings =
+          new DatabaseSettings(
+              new TreeMap<>(role.getDatabaseSettings().settings()),
+              new TreeMap<>(role.getDatabaseSettings().ownSettings()));
     }
   }
 
   /** Returns a role that cannot log in and has no privilege. */
   public static Role create(String name, long id) {
-    return new Role(name, id, false, false, null, Set.of(), -1, null, Map.of(), Map.of(), false);
+    return new Role(
+        name, id, false, false, null, Set.of(), -1, null, Map.of(), Map.of(), false, null);
   }
 
   public Role withChanges(Consumer<Builder> change) {
@@ -84,7 +100,27 @@ public record Role(
         builder.validUntil,
         builder.settings,
         builder.ownSettings,
-        builder.bypassesRowSecurity);
+        builder.bypassesRowSecurity,
+        builder.databaseSettings.equals(DatabaseSettings.EMPTY) ? null : builder.databaseSettings);
+  }
+
+  public DatabaseSettings getDatabaseSettings() {
+    return Objects.requireNonNullElse(databaseSettings, DatabaseSettings.EMPTY);
+  }
+
+  /** Returns the values that a superuser has assigned, with or without IN DATABASE. */
+  public Map<String, String> mergeAssignedSettings() {
+    Map<String, String> values = new TreeMap<>(settings);
+    values.putAll(getDatabaseSettings().settings());
+    return values;
+  }
+
+  /** Returns the role's own values that override those of {@link #mergeAssignedSettings}. */
+  public Map<String, String> mergeOwnSettings() {
+    Map<String, String> values = new TreeMap<>(ownSettings);
+    values.keySet().removeAll(getDatabaseSettings().settings().keySet());
+    values.putAll(getDatabaseSettings().ownSettings());
+    return values;
   }
 
   public boolean isAdministrator() {

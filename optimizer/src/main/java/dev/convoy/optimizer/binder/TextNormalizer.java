@@ -20,6 +20,7 @@ import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.TypeCoercion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
@@ -133,7 +134,7 @@ final class TextNormalizer {
 
   /**
    * Returns the expression {@code sql} with a cast on each literal that {@code binding} converts to
-   * another type than text.
+   * another type than text or varchar.
    */
   String addLiteralCasts(String sql, Runnable binding) {
     List<NameQualifier.Edit> edits = new ArrayList<>();
@@ -146,7 +147,11 @@ final class TextNormalizer {
                   .map(Term.TypeCast::operand)
                   .filter(Term.StringLiteral.class::isInstance)
                   .forEach(literalTypes::remove);
-              Maps.filterValues(literalTypes, type -> !TypeCoercion.isString(type.getScalarType()))
+              Maps.filterValues(
+                      literalTypes,
+                      type ->
+                          type.getScalarType().kind() == TypeKind.CHAR
+                              || !TypeCoercion.isString(type.getScalarType()))
                   .forEach(
                       (literal, type) ->
                           edits.add(

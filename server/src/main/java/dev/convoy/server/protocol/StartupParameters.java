@@ -54,7 +54,7 @@ record StartupParameters(Map<String, String> values) {
    */
   Settings createSettings(Settings assigned, Role role) {
     Settings settings = assigned;
-    for (Map.Entry<String, String> own : role.ownSettings().entrySet()) {
+    for (Map.Entry<String, String> own : role.mergeOwnSettings().entrySet()) {
       if (Settings.isCustomName(own.getKey())) {
         settings = settings.withCustomValue(own.getKey(), own.getValue());
         continue;

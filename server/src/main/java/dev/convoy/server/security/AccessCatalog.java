@@ -180,7 +180,7 @@ public record AccessCatalog(CatalogContents contents) {
   /** Returns the settings that superusers have given {@code role}, which are also its limits. */
   public Settings getAssignedSettings(Role role) {
     Map<String, String> values = new TreeMap<>(getDefaultSettings());
-    values.putAll(role.settings());
+    values.putAll(role.mergeAssignedSettings());
     return Settings.createAssigned(values);
   }
 

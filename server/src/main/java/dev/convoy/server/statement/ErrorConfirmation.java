@@ -11,6 +11,7 @@ import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ErrorConfirmation implements BatchSource {
   private final Supplier<BoundQuery> query;
   private final EvaluationContext evaluation;
+  private final ClusterVersion clusterVersion;
   private final Function<BoundQuery, QueryRows> openQuery;
   private final ReturnedRows returnedRows;
 
@@ -43,11 +45,13 @@ final class ErrorConfirmation implements BatchSource {
       QueryRows source,
       Supplier<BoundQuery> query,
       EvaluationContext evaluation,
+      ClusterVersion clusterVersion,
       Function<BoundQuery, QueryRows> openQuery,
       Supplier<MemoryReservation> createReservation) {
     this.source = source;
     this.query = Suppliers.memoize(query::get);
     this.evaluation = evaluation;
+    this.clusterVersion = clusterVersion;
     this.openQuery = openQuery;
     returnedRows = new ReturnedRows(createReservation);
   }
@@ -58,7 +62,7 @@ final class ErrorConfirmation implements BatchSource {
    */
   static BoundQuery prepareQuery(BoundQuery query, EvaluationContext evaluation) {
     return isVolatile(query) && UnreadErrors.hasInnerFailure(query.plan())
-        ? addErrorColumns(query, Set.of(), evaluation)
+        ? addErrorColumns(query, Set.of(), evaluation, ClusterVersion.MIN_SUPPORTED)
         : query;
   }
 
@@ -67,9 +71,12 @@ final class ErrorConfirmation implements BatchSource {
   }
 
   private static BoundQuery addErrorColumns(
-      BoundQuery query, Set<SqlState> states, EvaluationContext evaluation) {
+      BoundQuery query,
+      Set<SqlState> states,
+      EvaluationContext evaluation,
+      ClusterVersion clusterVersion) {
     IdAllocator ids = new IdAllocator(query.ids().getNextId());
-    PlanNode plan = ErrorColumns.rewrite(query.plan(), states, ids, evaluation);
+    PlanNode plan = ErrorColumns.rewrite(query.plan(), states, ids, evaluation, clusterVersion);
     return new BoundQuery(
         plan, query.columnNames(), query.declaredTypes(), query.elementOids(), ids);
   }
@@ -144,7 +151,9 @@ final class ErrorConfirmation implements BatchSource {
 
   private void replaceSource() {
     source.close();
-    source = openQuery.apply(addErrorColumns(query.get(), failures.keySet(), evaluation));
+    source =
+        openQuery.apply(
+            addErrorColumns(query.get(), failures.keySet(), evaluation, clusterVersion));
   }
 
   @Override

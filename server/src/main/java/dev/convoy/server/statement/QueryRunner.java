@@ -172,6 +172,7 @@ public final class QueryRunner {
         rows,
         query,
         context.evaluation(),
+        context.snapshot().getClusterVersion(),
         openQuery,
         () -> context.node().resources().openQuery(Long.MAX_VALUE).createReservation());
   }

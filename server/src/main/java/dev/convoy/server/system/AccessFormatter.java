@@ -116,11 +116,15 @@ record AccessFormatter(AccessCatalog catalog) {
   /** An assigned value is also a limit, so the role's own values must remain distinct. */
   private static List<String> formatRoleSettings(Role role) {
     String name = quoteName(role.name());
+    String nameInDatabase = name + " IN DATABASE " + SystemContext.DATABASE_NAME;
+    Role.DatabaseSettings database = role.getDatabaseSettings();
     List<String> statements = new ArrayList<>(formatSettings(name, role.settings()));
-    if (!role.ownSettings().isEmpty()) {
+    statements.addAll(formatSettings(nameInDatabase, database.settings()));
+    if (!role.ownSettings().isEmpty() || !database.ownSettings().isEmpty()) {
       String assignment = "SET " + Setting.RESTORE_OWN_SETTINGS.getParameterName() + " = ";
       statements.add(assignment + "on");
       statements.addAll(formatSettings(name, role.ownSettings()));
+      statements.addAll(formatSettings(nameInDatabase, database.ownSettings()));
       statements.add(assignment + "off");
     }
     return statements;

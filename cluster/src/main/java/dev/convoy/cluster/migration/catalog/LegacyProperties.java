@@ -64,7 +64,8 @@ final class LegacyProperties {
           role.validUntil(),
           role.settings(),
           role.ownSettings(),
-          false);
+          false,
+          null);
     }
     Format1Role stored = decodeRecord(value, Format1Role.class);
     return Role.create(stored.name(), 0)

@@ -25,7 +25,8 @@ class LegacyPropertiesTest {
                 null,
                 Map.of("statement_timeout", "5s"),
                 Map.of(),
-                false));
+                false,
+                null));
     Role writer =
         LegacyProperties.decodeRole("AZb0JgABBm9sZAEAAQABAgEic3RhdGVtZW50X3RpbWVvdXQBBDVz");
     assertThat(writer.groupNames())
