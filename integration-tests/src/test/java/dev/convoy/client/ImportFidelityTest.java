@@ -180,6 +180,18 @@ class ImportFidelityTest {
   }
 
   @Test
+  void upsertsAFileThatOmitsAColumnOfACheck() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE fidelity (id integer PRIMARY KEY, amount integer DEFAULT 0, paid integer, CHECK (paid <= amount));
+        INSERT INTO fidelity VALUES (1, 100, 0)""");
+    importFiles(List.of("id,paid\n1,60\n2,0\n"), "--upsert").getCheckedOutput();
+    assertThat(importFiles(List.of("id,paid\n1,70\n2,5\n"), "--upsert").output())
+        .contains("Failing row contains (2, 0, 5)");
+    assertThat(client.queryRows("TABLE fidelity ORDER BY id")).containsExactly("1|100|60", "2|0|0");
+  }
+
+  @Test
   void upsertsAFileThatOmitsARequiredColumn() throws Exception {
     client.execute(
         "CREATE TABLE fidelity (id integer PRIMARY KEY, customer text NOT NULL, cost integer); INSERT INTO fidelity VALUES (1, 'Berg', 5)");

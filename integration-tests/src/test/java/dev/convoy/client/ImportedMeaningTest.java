@@ -60,6 +60,25 @@ final class ImportedMeaningTest {
   }
 
   @Test
+  void keepsADefaultWhoseFunctionNeedsALaterObject() throws Exception {
+    importDump(
+            """
+            CREATE FUNCTION kept.get_number() RETURNS text LANGUAGE sql AS $$SELECT 'INV-' || nextval('kept.numbers')$$;
+            CREATE FUNCTION kept.get_code() RETURNS bigint LANGUAGE sql RETURN nextval('kept.codes'::regclass);
+            CREATE SEQUENCE kept.numbers;
+            CREATE SEQUENCE kept.codes;
+            CREATE TABLE kept.bills (
+                number text DEFAULT kept.get_number() NOT NULL,
+                code bigint DEFAULT kept.get_code()
+            );
+            SELECT pg_catalog.setval('kept.numbers', 7, true);
+            """)
+        .getCheckedOutput();
+    assertThat(client.queryRows("INSERT INTO kept.bills DEFAULT VALUES RETURNING *"))
+        .containsExactly("INV-8|1");
+  }
+
+  @Test
   void bindsNoCallToAnotherOverload() throws Exception {
     CommandResult result =
         importDump(

@@ -225,7 +225,7 @@ public final class ImportCommand implements Callable<Integer> {
     if (columns.size() < tableColumns.size()) {
       System.out.println(
           file.path()
-              + ": these columns are not in the file, and get their defaults: "
+              + ": these columns are not in the file, and get their defaults in new rows: "
               + tableColumns.stream()
                   .filter(column -> !columns.contains(column))
                   .map(TableColumn::name)

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
  *
  * @param textColumnNames the columns that may lose their type or collation
  * @param keepsUnicodeDefault whether a column without COLLATE gets the collation C.utf8
+ * @param deferredDefaults collects the defaults that are invalid before the tables are created
  */
 record ColumnConverter(
     Client client,
@@ -26,7 +27,17 @@ record ColumnConverter(
     DumpedSequences sequences,
     DumpedObjects objects,
     BooleanSupplier keepsUnicodeDefault,
-    DumpReport report) {
+    DumpReport report,
+    List<DeferredDefault> deferredDefaults) {
+  /**
+   * A default that may need a sequence, table or function that is created later.
+   *
+   * @param keepsType false if the column has become text
+   * @param changesWrites whether an insert stores another value without it, instead of failing
+   */
+  record DeferredDefault(
+      String table, String columnName, String sql, boolean keepsType, boolean changesWrites) {}
+
   private static final Pattern CAST_LITERAL =
       compilePattern(
           "((?:'[^']*+')++|NULL)(?:::" + DumpSyntax.QUALIFIED_NAME + "[a-z ]*(?:\\[])?)?");
@@ -57,11 +68,13 @@ record ColumnConverter(
           && objects.findOmittedCall(defaultSql).isEmpty()
           && isValidDefault("(" + sequences.replaceCalls(defaultSql) + ")::" + storedType.get())) {
         constraints += " DEFAULT " + defaultSql;
-      } else if (column.isNullable() || storedType.filter(type -> type.contains(".")).isPresent()) {
-        // A type with a schema may be a domain, whose default would apply.
-        report.addWriteDifference(label + ": DEFAULT " + defaultSql);
       } else {
-        DumpReport.printOmission(label + ": DEFAULT " + defaultSql);
+        // A type with a schema may be a domain, whose default would apply.
+        boolean changesWrites =
+            column.isNullable() || storedType.filter(type -> type.contains(".")).isPresent();
+        deferredDefaults.add(
+            new DeferredDefault(
+                table, column.name(), defaultSql, storedType.isPresent(), changesWrites));
       }
     }
     return new TableColumn(column.name(), storedType.orElse("text"), constraints);

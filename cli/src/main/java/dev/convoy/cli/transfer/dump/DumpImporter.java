@@ -143,7 +143,8 @@ public final class DumpImporter {
             sequences,
             objects,
             () -> collation.isUnicode() && !options.acceptsByteOrderText,
-            report);
+            report,
+            new ArrayList<>());
     this.path = path;
     this.client = client;
   }
@@ -205,6 +206,9 @@ public final class DumpImporter {
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
     objects.printOmissions();
     objects.reportChangedFunctions(views, tables.keySet());
+    for (ColumnConverter.DeferredDefault deferred : converter.deferredDefaults()) {
+      addDefault(deferred);
+    }
     loader.runLoads(
         sections.stream()
             .filter(section -> hasColumns(section.dumpedTable()))
@@ -253,6 +257,25 @@ public final class DumpImporter {
     Optional<String> reason =
         sql.startsWith("COMMENT ") ? Optional.empty() : objects.findOmittedCall(sql);
     return reason.isPresent() ? reason : client.tryExecute(objects.qualifyCalls(sql));
+  }
+
+  private void addDefault(ColumnConverter.DeferredDefault deferred) throws SQLException {
+    Optional<String> failure =
+        deferred.keepsType()
+            ? tryDefinition(
+                "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
+                    .formatted(
+                        TableLabel.qualifyName(deferred.table()),
+                        SchemaFormatter.quoteName(deferred.columnName()),
+                        deferred.sql()))
+            : Optional.of("the column is text");
+    Consumer<String> reporter =
+        deferred.changesWrites() ? report::addWriteDifference : DumpReport::printOmission;
+    failure.ifPresent(
+        reason ->
+            reporter.accept(
+                "%s.%s: DEFAULT %s (%s)"
+                    .formatted(deferred.table(), deferred.columnName(), deferred.sql(), reason)));
   }
 
   private void addConstraint(String table, String constraintSql) throws SQLException {

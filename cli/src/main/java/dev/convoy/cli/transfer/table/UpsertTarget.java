@@ -4,14 +4,22 @@ import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Loads rows into a staging table, and merges them into {@code table} by its primary key. */
 public record UpsertTarget(String table, List<String> columnNames) {
+  /** The last is the error of a row policy. */
+  private static final Set<String> REJECTED_ROW_STATES =
+      Set.of(
+          SqlState.NOT_NULL_VIOLATION.getCode(),
+          SqlState.CHECK_VIOLATION.getCode(),
+          SqlState.INSUFFICIENT_PRIVILEGE.getCode());
+
   /** Leaves the transaction of the merge open. */
   public long loadRows(Client client, Client.DataWriter writer) throws SQLException, IOException {
     List<String> keyNames = TableKeys.read(client, table).primaryKeyNames();
@@ -39,46 +47,42 @@ public record UpsertTarget(String table, List<String> columnNames) {
       throw new IllegalArgumentException(
           "several rows have the key " + keyNames + " = " + duplicates.getFirst());
     }
-    // The proposed row must satisfy NOT NULL even if it becomes an update.
-    List<String> requiredNames = listOmittedRequiredColumns(client);
-    String source =
-        requiredNames.isEmpty()
-            ? "TABLE convoy_staging"
-            : "SELECT %s, %s FROM convoy_staging staged LEFT JOIN %s stored USING (%s)"
-                .formatted(
-                    formatNames("staged.%s", columnNames),
-                    formatNames("stored.%s", requiredNames),
-                    target,
-                    key);
     List<String> assignedNames =
         columnNames.stream().filter(name -> !keyNames.contains(name)).toList();
     client.execute("BEGIN");
+    try {
+      return Sql.executeStatement(
+          client.connection(),
+          "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE TABLE convoy_staging ON CONFLICT (%s) %s"
+              .formatted(
+                  target,
+                  columns,
+                  key,
+                  assignedNames.isEmpty()
+                      ? "DO NOTHING"
+                      : "DO UPDATE SET " + formatNames("%1$s = excluded.%1$s", assignedNames)));
+    } catch (SQLException failure) {
+      if (!REJECTED_ROW_STATES.contains(String.valueOf(failure.getSQLState()))) {
+        throw failure;
+      }
+    }
+    // A proposed row has the defaults of the omitted columns, and is checked even if it becomes an
+    // update. MERGE checks only what it stores, but a concurrent insert of a key can fail it.
+    client.execute("ROLLBACK; BEGIN");
     return Sql.executeStatement(
         client.connection(),
-        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s ON CONFLICT (%s) %s"
+        """
+        MERGE INTO %s stored USING convoy_staging staged ON (%s) = (%s) WHEN MATCHED THEN %s
+        WHEN NOT MATCHED THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"""
             .formatted(
                 target,
-                formatNames(
-                    "%s", Stream.concat(columnNames.stream(), requiredNames.stream()).toList()),
-                source,
-                key,
+                formatNames("stored.%s", keyNames),
+                formatNames("staged.%s", keyNames),
                 assignedNames.isEmpty()
                     ? "DO NOTHING"
-                    : "DO UPDATE SET " + formatNames("%1$s = excluded.%1$s", assignedNames)));
-  }
-
-  private List<String> listOmittedRequiredColumns(Client client) throws SQLException {
-    return client
-        .queryRows(
-            """
-            SELECT attname FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
-              JOIN pg_catalog.pg_class c ON c.oid = attrelid JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-            WHERE %s AND (attnotnull OR typnotnull) AND NOT atthasdef AND attidentity = '' AND typdefault IS NULL"""
-                .formatted(TableLabel.formatCondition("nspname", "relname", table)))
-        .stream()
-        .map(List::getFirst)
-        .filter(name -> !columnNames.contains(name))
-        .toList();
+                    : "UPDATE SET " + formatNames("%1$s = staged.%1$s", assignedNames),
+                columns,
+                formatNames("staged.%s", columnNames)));
   }
 
   private static String formatNames(String format, List<String> names) {
