@@ -6,10 +6,10 @@ Found by independent test, rename-5.
 
 **Cause.** Both replace the id by a name, and such a call has no cast since the fix of conduit-2.
 
-**Fix.** A change of type keeps the id of a function that has such a parameter.
+**Fix.** A change of type keeps the id of a function that has such a parameter. A backup prints each call [with its signature](../../decisions/transfer/calls_by_signature.md).
+A printed cast would truncate the argument, which was the worse bug conduit-2.
 
-**Test.** `StoredTextTest.keepsTheOverloadForALimitedStringAcrossAChangeOfType`.
+**Test.** `StoredTextTest.keepsTheOverloadForALimitedStringAcrossAChangeOfType`, `RestoredMeaningTest.keepsTheOverloadOfEachStoredCall` and `ignoresAnOverloadThatWasCreatedAfterTheBackup`.
+The last was seen to fail first, by its ambiguous call. The second replaces an expected failure on the printed text, and was not seen to fail for this cause.
 
 **Cost.** Such a call does not move to another overload when the type of another argument changes; that change is refused if the argument no longer fits.
-
-**Open.** A restore still resolves the printed call (`known-issues/rename-5_printed_call_loses_overload.slt`). A printed cast would truncate the argument, which was the worse bug conduit-2. No other spelling was attempted.

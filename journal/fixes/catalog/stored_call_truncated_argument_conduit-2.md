@@ -10,6 +10,6 @@ Found by independent test, conduit-2.
 
 **Test.** `StoredTextTest.rejectsAnArgumentThatIsTooLongForTheDomainOfAStoredCall`.
 
-**Cost.** The printed call has no cast either, so a restore resolves it among all overloads, also later ones. PostgreSQL's dump has the cast, and truncates after a restore.
+**Cost.** The printed call has no cast either, so it needs [its signature](call_with_limited_string_rename-5.md). PostgreSQL's dump has the cast, and truncates after a restore.
 
 **Open.** In a definition from before `finalize-upgrade`, and in a backup of one, the added cast cannot be told from a written one. The changelog says to create it again.

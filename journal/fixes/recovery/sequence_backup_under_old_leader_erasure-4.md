@@ -8,6 +8,8 @@ Found by independent test, erasure-4.
 
 **Fix.** The backup still fails, but with 55000 and a message that names the leader and the remedy: upgrade the metadata members first. Taking the logged position instead would bring operator-8 back.
 
-**Test.** The tester's script, which needs a build of 0.3.0. The suite has no test for it.
+**Open.** A leader of 0.3.0 shows an uncertain position only by refusing to allocate a value. A backup that used up a value of each sequence was not tried.
+
+**Test.** The tester's script, which needs a build of 0.3.0. `AcceptedMetadataLossTest.readsThePositionOfASequenceForABackupBeforeFinalization` expects the failure under a leader that reports that release.
 
 **Cost.** Until `finalize-upgrade`, such a cluster reads its status once more for each sequence of a backup. Not measured.

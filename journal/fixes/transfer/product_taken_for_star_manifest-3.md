@@ -8,8 +8,9 @@ Found by independent test, manifest-3.
 
 **Fix.** `PositionalReads` searches the parse tree, and ignores the `*` of a plain `EXISTS`.
 
-**Open.** By reading, `DefinitionRestorer.KEY_NAME` also matches in a literal: a default with the text `, CONSTRAINT "zz" PRIMARY KEY (x)` loses the name if a relation `zz` exists (status 3). It has no test, and no fix was tried.
+A second expression removed `CONSTRAINT "zz"` from a literal that had the text of a primary key. `TableDefinition` now splits a table's definition into its elements, by tokens,
+because the parser may refuse a default of an earlier release.
 
-**Test.** `PositionalReadsTest`, `RestorableBackupTest.refusesAMaterializedViewWhoseStarHasOtherColumns`.
+**Test.** `PositionalReadsTest`, `RestorableBackupTest.refusesAMaterializedViewWhoseStarHasOtherColumns`, and `keepsTheTextOfAKeyInALiteral`, which was seen to fail first.
 
 **Cost.** One more parse for each materialized view; not measured.

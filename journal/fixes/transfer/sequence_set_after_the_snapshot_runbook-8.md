@@ -4,9 +4,15 @@ Found by independent test, runbook-8.
 
 **Symptom.** The restored table repeated its ids.
 
-**Cause.** Positions are read from the latest state, as if they only advanced.
+**Cause.** Positions were read from the latest state, as if they only advanced.
 
-**Open.** Taking a new snapshot after any `setval` let any role fail every backup ([manifest-2](setval_fails_backups_manifest-2.md)), and was reverted.
-Keeping the furthest position in each counter would fix it. It needs a new format, and was not tried.
+**Tried.** Taking a new snapshot after any `setval` let any role fail every backup ([manifest-2](setval_fails_backups_manifest-2.md)), and was reverted.
 
-**Test.** `RestorableBackupTest.listsNoPositionThatSetvalHasLoweredAfterTheSnapshot`, which is expected to fail.
+**Fix.** From cluster version 5 on, a `setval` that moves a counter back records the old position and its commit version. A backup takes the furthest position since the version of its snapshot.
+A counter keeps only those records that are beyond all later ones, and at most 16. Beyond that it merges the two oldest, which can only move a backup's position ahead.
+
+**Open.** Until `finalize-upgrade` no counter may have the new field (`AcceptedMetadataLossTest.readsThePositionOfASequenceForABackupBeforeFinalization`).
+
+**Test.** `RestorableBackupTest.listsNoPositionThatSetvalHasLoweredAfterTheSnapshot`, seen to fail first, and `SequenceCountersTest.findsNoPositionBeforeThatOfASnapshot`.
+
+**Cost.** A new field in the metadata snapshot. A backup reads each position from the leader instead of logging an entry; not measured.

@@ -6,8 +6,8 @@ Found by independent test, manifest-2.
 
 **Cause.** The fix of runbook-8 took a new snapshot after any `setval`, at most 12 times.
 
-**Fix.** That fix is reverted, which reopens [runbook-8](sequence_set_after_the_snapshot_runbook-8.md).
+**Fix.** That fix is reverted, and [runbook-8](sequence_set_after_the_snapshot_runbook-8.md) has another.
 
 **Test.** `RestorableBackupTest.listsNoPositionThatSetvalHasLoweredAfterTheSnapshot` requires that the listing succeeds.
 
-**Cost.** runbook-8.
+**Cost.** None.

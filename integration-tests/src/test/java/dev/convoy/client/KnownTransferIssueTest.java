@@ -3,6 +3,8 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.plan.catalog.CallSignatures;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -49,6 +51,23 @@ final class KnownTransferIssueTest {
     CommandResult result = runCommand(cluster, "import", dump);
     KnownIssues.expectFailure(
         "N15", () -> assertThat(result.output()).contains("--byte-order-text"));
+  }
+
+  @Test
+  void restoresAnAmbiguousCallOfAnEarlierRelease() throws Exception {
+    client.execute(
+        """
+        CREATE SCHEMA tariff; CREATE FUNCTION tariff.get_fee(integer) RETURNS integer RETURN 1;
+        CREATE VIEW fees AS SELECT tariff.get_fee(1);
+        CREATE FUNCTION tariff.get_fee(integer, integer DEFAULT 0) RETURNS integer RETURN 2""");
+    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
+    clearCluster();
+    // Release 0.3.0 printed no signatures.
+    Path manifest = directory.resolve(BackupManifest.FILE_NAME);
+    Files.writeString(manifest, CallSignatures.removeClauses(Files.readString(manifest)));
+    CommandResult result = runCommand(cluster, "restore", "--directory", directory);
+    assertThat(result.exitStatus()).as(result.output()).isNotEqualTo(1);
+    KnownIssues.expectFailure("N41", () -> assertThat(result.exitStatus()).isZero());
   }
 
   @Test

@@ -299,6 +299,8 @@ final class RestorableBackupTest {
         """
         CREATE TABLE bills (id serial); CREATE TABLE credits (id integer DEFAULT nextval('bills_id_seq'));
         INSERT INTO bills DEFAULT VALUES""");
+    assertThat(runCommand(source, "restore", kind, backup, "--table=bills").output())
+        .contains("already exists");
     original.execute("CREATE SCHEMA mistaken; ALTER TABLE bills SET SCHEMA mistaken");
     CommandResult refusal = runCommand(source, "restore", kind, backup, "--table=bills");
     assertThat(refusal.exitStatus()).as(refusal.output()).isEqualTo(1);

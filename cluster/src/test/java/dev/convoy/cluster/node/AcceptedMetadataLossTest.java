@@ -11,12 +11,14 @@ import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.metadata.OldLeaderStatus;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceOptions;
+import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -28,7 +30,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,18 +117,48 @@ final class AcceptedMetadataLossTest {
     }
   }
 
-  @Test
-  void readsNoUncertainPositionOfSequenceBeforeFinalization() throws IOException {
-    cluster.resetToClusterVersion4();
+  private RelationDescriptor.Sequence createSequence() {
     SequenceOptions options = new SequenceOptions(SqlType.BIGINT, 1, 1, 1000, 1, 1, false, 0, 1);
     LongFunction<RelationDescriptor.Sequence> describeSequence =
         id ->
             new RelationDescriptor.Sequence(id, "public", "ids", options, null, IdentityKind.NONE);
-    RelationDescriptor.Sequence sequence;
     try (Transaction transaction = accounts.begin(2)) {
-      sequence = describeSequence.apply(transaction.createObject(describeSequence::apply));
+      long relationId = transaction.createObject(describeSequence::apply);
       transaction.commit();
+      return describeSequence.apply(relationId);
     }
+  }
+
+  /** The last two checks are open bugs. They share the costly return to cluster version 4. */
+  @Test
+  void readsThePositionOfASequenceForABackupBeforeFinalization() throws Exception {
+    AtomicBoolean isLeaderOld = new AtomicBoolean();
+    cluster.decorateTransports(
+        transport -> OldLeaderStatus.decorateTransport(transport, isLeaderOld::get));
+    cluster.resetToClusterVersion4();
+    RelationDescriptor.Sequence sequence = createSequence();
+    Sequences sequences = cluster.getNode(2).getSequences();
+    sequences.setPosition(sequence, new SequencePosition(7, true), () -> {});
+    try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
+      LongSupplier reader =
+          () -> sequences.readFurthestPosition(sequence, snapshot, () -> {}).lastValue();
+      assertThat(reader.getAsLong()).isEqualTo(7);
+      sequences.setPosition(sequence, new SequencePosition(1, true), () -> {});
+      KnownIssues.expectFailure("runbook-8", () -> assertThat(reader.getAsLong()).isEqualTo(7));
+
+      isLeaderOld.set(true);
+      Throwable failure = catchThrowable(reader::getAsLong);
+      if (failure != null) {
+        assertThat(failure).hasMessageContaining("upgrade the metadata members first");
+      }
+      KnownIssues.expectFailure("erasure-4", () -> assertThat(failure).isNull());
+    }
+  }
+
+  @Test
+  void readsNoUncertainPositionOfSequenceBeforeFinalization() throws IOException {
+    cluster.resetToClusterVersion4();
+    RelationDescriptor.Sequence sequence = createSequence();
     Sequences sequences = cluster.getNode(2).getSequences();
     assertThat(sequences.readCertainPosition(sequence, () -> {}).lastValue()).isEqualTo(1);
     cluster.stop(1);

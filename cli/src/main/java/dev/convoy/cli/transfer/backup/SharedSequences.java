@@ -39,7 +39,9 @@ final class SharedSequences {
           }
         }
       }
-      if (definitions.stream().anyMatch(owner -> DefinitionSelector.ownsSequence(owner, stored))) {
+      if (definitions.stream()
+          .filter(owner -> !labels.contains(owner.table()))
+          .anyMatch(owner -> DefinitionSelector.ownsSequence(owner, stored))) {
         throw createFailure(stored, stored, "which has its name");
       }
     }
