@@ -49,6 +49,10 @@ final class StoredDefinitionUpgradeTest {
           CREATE DOMAIN other.code AS varchar(1); CREATE FUNCTION other.format_code(other.code) RETURNS text RETURN $1;
           CREATE VIEW other.codes AS SELECT other.format_code('ab'::text);
           CREATE TABLE other.tags AS SELECT 'a'::text AS name; %s; CREATE VIEW other.all_tags AS SELECT to_jsonb(t) FROM other.list_tags() t;
+          CREATE FUNCTION other.to_upper(text) RETURNS text RETURN upper($1);
+          SET convoy.keep_argument_collation = on;
+          CREATE DOMAIN other.city AS text COLLATE "C.utf8" CHECK (VALUE ~ '^[[:alpha:]]+$');
+          RESET convoy.keep_argument_collation;
           CREATE TABLE other.lanes AS SELECT 1 AS origin, 2 AS destination;
           CREATE FUNCTION other.list_lanes() RETURNS SETOF other.lanes STABLE LANGUAGE sql AS 'SELECT * FROM other.lanes'"""
               .formatted(CREATE_LIST_TAGS));
@@ -92,6 +96,12 @@ final class StoredDefinitionUpgradeTest {
     KnownIssues.expectFailure("design-16", () -> assertThat(id).isEqualTo("1"));
     KnownIssues.expectFailure("conduit-2", () -> client.assertFails("22001", "TABLE codes"));
     String origin = client.queryValue("SELECT origin FROM list_lanes()");
+    String upper = client.queryValue("SELECT to_upper('ö' COLLATE \"C.utf8\")");
+    KnownIssues.expectFailure("user-9", () -> assertThat(upper).isEqualTo("ö"));
+    KnownIssues.expectFailure(
+        "values-6", () -> client.assertFails("23514", "SELECT 'München'::city"));
+    String tag = client.queryValue("SELECT to_jsonb(t) FROM list_tags() t");
+    KnownIssues.expectFailure("values-8", () -> assertThat(tag).isEqualTo("{\"name\": \"a\"}"));
     KnownIssues.expectFailure("conduit-3", () -> assertThat(origin).isEqualTo("1"));
   }
 
