@@ -8,7 +8,7 @@ Found by independent test, wire-13.
 
 **Fix.** The enum is found by id, as for subscriptions-6. The version of a `reg` type or `aclitem` covers the names of all objects of its kind. `StreamedNames` accepts a streamed name only if an object has had it since before the slot's `catalog_xmin`, and else copies the table. Roles have no readable `xmin`, and the text of a function, an operator or a composite value depends on several rows, so each such value copies. `TemporaryNames` covers temporary objects while a stored value names one.
 
-`COPY` prints the latest names, so a rename or drop during a copy showed early, and stayed if it was reverted before that copy ended. `CopiedNames` now collects the OIDs in the copied values, also inside arrays, domains, ranges and composite values. It compares the versions of their catalog rows in the snapshot and after the copy, which starts again if they differ. Tables with such columns are copied first, and other objects do not count, so unrelated DDL repeats nothing. Printing from the snapshot would never restart, but would repeat the output function of each type in SQL; it was not built.
+`COPY` prints the latest names, so a rename or drop during a copy showed early, and stayed if it was reverted before that copy ended. `CopiedNames` now collects the OIDs in the copied values, also inside arrays, domains, ranges and composite values. It compares the versions of their catalog rows in the snapshot and after the copy, which starts again if they differ. The check follows the last table with such a column, and other objects do not count, so unrelated DDL repeats nothing. Printing from the snapshot would never restart, but would repeat the output function of each type in SQL; it was not built.
 
 **Still open:** a role's row has a version only in `pg_authid`, which `pg_read_all_data` can read, as in the manual's set-up. For any other user the check compares the names in `pg_roles`, and misses a rename that is reverted during the copy. No view shows the version or the address of that row, and the statistics come late.
 

@@ -328,6 +328,35 @@ class SourceChangeTest {
     assertSameRows("TABLE t", "TABLE total", "TABLE barrier");
   }
 
+  /** Local locks delay the first transaction of a backlog, and stop the second. */
+  @Test
+  void keepsErrorUntilBacklogCommits() throws Exception {
+    changeSource("CREATE TABLE t (v text); CREATE TABLE barrier (id int)");
+    createSubscription("");
+    try (SqlClient first = openConvoy();
+        SqlClient second = openConvoy()) {
+      first.execute("BEGIN; LOCK TABLE t");
+      second.execute("BEGIN; LOCK TABLE barrier");
+      changeSource("TRUNCATE t");
+      SourceServer.waitForLockRequest(convoy);
+      changeSource("ALTER TABLE barrier ADD n int; INSERT INTO barrier VALUES (1)");
+      changeSource(
+          "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name = '$name'");
+      // This lock is granted when that attempt has failed.
+      first.execute("COMMIT; BEGIN; LOCK TABLE t");
+      SourceServer.waitForLockRequest(convoy);
+      // Exceeds the duration of a batch.
+      Thread.sleep(Duration.ofMillis(500));
+      first.execute("COMMIT");
+      SourceServer.waitForRow(
+          convoy, "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'barrier'::regclass");
+      assertThat(convoy.queryValue("SELECT count(last_error) FROM convoy.subscriptions"))
+          .isEqualTo("1");
+    }
+    assertSameRows("TABLE barrier");
+    SourceServer.waitForState(convoy, name, "last_error IS NULL");
+  }
+
   @Test
   void copiesAttachedPartitionAfterRolledBackDrop() throws SQLException {
     changeSource(ONE_PARTITION + "ALTER PUBLICATION $name SET TABLE t");

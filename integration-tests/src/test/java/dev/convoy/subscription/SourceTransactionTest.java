@@ -9,6 +9,7 @@ import dev.convoy.testing.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,7 +49,7 @@ class SourceTransactionTest {
   void stopSource() throws SQLException {
     if (server != null) {
       convoy.execute("DROP SUBSCRIPTION IF EXISTS feed");
-      convoy.execute("DROP TABLE IF EXISTS notes, barrier");
+      convoy.execute("DROP TABLE IF EXISTS notes, barrier, large_1, large_2, large_3, large_4");
       convoy.close();
       source.close();
       server.close();
@@ -207,6 +208,45 @@ class SourceTransactionTest {
       try (SqlClient _ = beginWrite()) {
         local.execute("COMMIT");
         SourceServer.waitForState(convoy, "feed", "applied_lsn::text <> '" + lsn + "'");
+      }
+    }
+  }
+
+  /** REINDEX stops a connection at each of the other tables, as a long copy would. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesCopyAfterTruncate(boolean isLargest) throws Exception {
+    List<String> tables = List.of("large_1", "large_2", "large_3", "large_4");
+    for (String table : tables) {
+      source.execute(
+          "CREATE TABLE %s (id int PRIMARY KEY); INSERT INTO %1$s SELECT generate_series(1, 500)"
+              .formatted(table));
+    }
+    String insertSql =
+        "INSERT INTO notes SELECT generate_series(1, " + (isLargest ? 2000 : 1) + ")";
+    source.execute("CREATE TABLE notes (id int);" + insertSql);
+    createSubscription("TABLE " + String.join(", ", tables) + ", notes");
+    try (SqlClient local = new SqlClient(cluster.connect(1));
+        SqlClient barrier = new SqlClient(server.connect())) {
+      pauseCopy(local, "notes");
+      if (isLargest) {
+        source.execute("TRUNCATE notes;" + insertSql);
+        // This lock is granted when that copy has failed, and stops the next one.
+        local.execute("COMMIT; BEGIN; LOCK TABLE notes");
+        SourceServer.waitForLockRequest(convoy);
+      }
+      barrier.execute("BEGIN");
+      for (String table : tables) {
+        barrier.execute("REINDEX INDEX " + table + "_pkey");
+      }
+      local.execute("COMMIT");
+      SourceServer.waitForRow(
+          source, "SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(*) = 4");
+      source.execute("SET lock_timeout = '10s'; TRUNCATE notes; INSERT INTO notes VALUES (0)");
+      // A further copy would wait for this transaction.
+      try (SqlClient _ = beginWrite()) {
+        barrier.execute("COMMIT");
+        SourceServer.assertSameRows(source, convoy, "feed", "TABLE notes", "TABLE large_4");
       }
     }
   }

@@ -1,43 +1,37 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.storage.write.TransactionState;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
- * Keeps the row lists of one transaction below a shard's limit, if enabled. The less remains, the
- * smaller the payloads that become segments, so that the smallest ones need a file last.
+ * Keeps the row lists of one transaction below the limits of a shard and of a node. The less
+ * remains, the smaller the payloads that become segments, so that the smallest ones need a file
+ * last.
  */
 final class RowListBudget {
-  /** The rest of the limit is for the overhead of further writes. */
+  /** The rest of a shard's limit is for the overhead of further writes. */
   private static final long MAX_BYTES = TransactionState.MAX_HEAP_BYTES / 4 * 3;
 
+  /** One node may hold all shards, and other transactions share its limit. */
+  private static final int NODE_LIMIT_DIVISOR = 8;
+
   /** A row list may take this fraction of the remaining bytes. */
-  private static final int REMAINDER_DIVISOR = 64;
+  private static final int REMAINDER_DIVISOR = 32;
 
-  private final Map<Integer, Long> usedBytesByShard = new HashMap<>();
-  private volatile boolean isEnabled;
+  private long remainingBytes;
 
-  void enable() {
-    isEnabled = true;
+  RowListBudget(long nodeLimitBytes) {
+    remainingBytes = Math.min(MAX_BYTES, nodeLimitBytes / NODE_LIMIT_DIVISOR);
   }
 
-  boolean isEnabled() {
-    return isEnabled;
-  }
-
-  /** Returns false if {@code payload} must be sent to {@code shardIndexes} as a segment. */
-  synchronized boolean tryReserve(List<Integer> shardIndexes, byte[] payload) {
+  /**
+   * Returns false if {@code payload} must be sent to its {@code shardCount} shards as a segment.
+   */
+  synchronized boolean tryReserve(byte[] payload, int shardCount) {
     long byteCount = TransactionState.estimateHeapBytes(payload);
-    if (shardIndexes.stream()
-        .anyMatch(
-            index ->
-                byteCount
-                    > (MAX_BYTES - usedBytesByShard.getOrDefault(index, 0L)) / REMAINDER_DIVISOR)) {
+    if (byteCount * Math.max(REMAINDER_DIVISOR, shardCount) > remainingBytes) {
       return false;
     }
-    shardIndexes.forEach(index -> usedBytesByShard.merge(index, byteCount, Long::sum));
+    remainingBytes -= byteCount * shardCount;
     return true;
   }
 }

@@ -454,14 +454,9 @@ final class TableWriter {
 
     private byte[] applyBudget(byte[] payload) {
       RowListBudget budget = memory.getRowListBudget();
-      if (!budget.isEnabled() || payload.length == 0) {
-        return payload;
-      }
-      List<Integer> shardIndexes =
-          isReplicated()
-              ? IntStream.range(0, shardMap.shardCount()).boxed().toList()
-              : List.of(shardIndex);
-      return budget.tryReserve(shardIndexes, payload)
+      return budget == null
+              || payload.length == 0
+              || budget.tryReserve(payload, isReplicated() ? shardMap.shardCount() : 1)
           ? payload
           : PayloadEncoder.convertToSegment(StoredColumns.describe(table), payload);
     }

@@ -105,7 +105,7 @@ final class TransactionWrites {
   }
 
   void enableSmallSegments() {
-    memory.getRowListBudget().enable();
+    memory.enableRowListBudget();
   }
 
   /** See {@link IndexedTableWriter#replaceRows}. */

@@ -4,6 +4,7 @@ import dev.convoy.runtime.MemoryPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a node's memory for unsent rows among its large writes. Each may buffer five eighths of
@@ -31,14 +32,20 @@ final class WriteMemory {
   /** The memory of one transaction. */
   final class Account {
     private final AtomicLong bufferedBytes = new AtomicLong();
-    private final RowListBudget rowListBudget = new RowListBudget();
+    private volatile @Nullable RowListBudget rowListBudget;
     private long inFlightBytes;
     private long schemaChangeBytes;
     private boolean isLarge;
     private boolean isClosed;
     private CompletableFuture<Void> capacity = CompletableFuture.allOf();
 
-    RowListBudget getRowListBudget() {
+    synchronized void enableRowListBudget() {
+      if (rowListBudget == null) {
+        rowListBudget = new RowListBudget(pool.getReplicaWriteLimitBytes());
+      }
+    }
+
+    @Nullable RowListBudget getRowListBudget() {
       return rowListBudget;
     }
 

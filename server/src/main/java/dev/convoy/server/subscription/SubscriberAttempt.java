@@ -116,7 +116,8 @@ record SubscriberAttempt(
   }
 
   private void streamChanges(ChangeApplier applier) throws InterruptedException {
-    try (ChangeStream stream = new ChangeStream(getSlot(), positions.getPosition().lsn())) {
+    long startLsn = positions.getPosition().lsn();
+    try (ChangeStream stream = new ChangeStream(getSlot(), startLsn)) {
       StreamCursor cursor = new StreamCursor(stream, applier, positions.getPosition());
       Stopwatch commitAge = Stopwatch.createStarted();
       Stopwatch positionAge = Stopwatch.createStarted();
@@ -141,8 +142,13 @@ record SubscriberAttempt(
             positions.commitLsn(cursor.getLsn(), cursor.getLastCommit(), getSlot().readServer());
             stream.confirmLsn(cursor.getLsn());
           }
-          progress.recordSuccess(cursor.removeChangeCount());
+          progress.addAppliedChanges(cursor.removeChangeCount());
           sampleSource(stream, sampleAge);
+          // A batch that has not committed may fail again.
+          long lsn = positions.getPosition().lsn();
+          if (lsn > startLsn || progress.isAtEndOfLog(lsn)) {
+            progress.recordSuccess();
+          }
           batchAge.reset().start();
         }
       }
@@ -225,6 +231,7 @@ record SubscriberAttempt(
           snapshot.lsn(),
           new SubscriptionPosition.Commit(snapshot.lsn() - 1, snapshotTimeMillis, List.of()),
           getSlot().readServer());
+      progress.recordSuccess();
     }
   }
 

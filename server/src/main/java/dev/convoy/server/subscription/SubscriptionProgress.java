@@ -2,9 +2,11 @@ package dev.convoy.server.subscription;
 
 import dev.convoy.cluster.schema.SubscriptionPosition;
 import dev.convoy.server.activity.SubscriptionMonitor;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ final class SubscriptionProgress {
   /** The last time at which the source's log was seen to end at an LSN. */
   private final NavigableMap<Long, Long> sampleTimesByLsn = new TreeMap<>();
 
+  private final Set<Long> rewrittenHeapOids = new HashSet<>();
   private long rangeCount;
   private long copiedRangeCount;
   private long copiedRowCount;
@@ -63,8 +66,25 @@ final class SubscriptionProgress {
     copiedRowCount += rowCount;
   }
 
-  synchronized void recordSuccess(long changeCount) {
+  synchronized void recordRewrittenHeap(long oid) {
+    rewrittenHeapOids.add(oid);
+  }
+
+  /** Returns whether a TRUNCATE or rewrite of the heap has ended an earlier copy. */
+  synchronized boolean wasRewritten(long oid) {
+    return rewrittenHeapOids.contains(oid);
+  }
+
+  synchronized void addAppliedChanges(long changeCount) {
     appliedChangeCount += changeCount;
+  }
+
+  /** Returns whether the source's log ended at or below {@code lsn} in all samples. */
+  synchronized boolean isAtEndOfLog(long lsn) {
+    return !sampleTimesByLsn.isEmpty() && sampleTimesByLsn.lastKey() <= lsn;
+  }
+
+  synchronized void recordSuccess() {
     lastError = null;
     failureCount = 0;
   }

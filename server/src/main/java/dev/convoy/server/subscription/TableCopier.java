@@ -1,7 +1,6 @@
 package dev.convoy.server.subscription;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Lists;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.types.SqlException;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -40,6 +40,7 @@ record TableCopier(
       PublishedTable table,
       PublishedTable.Heap heap,
       String heapName,
+      long heapBytes,
       String rowsSql,
       RowLoader loader) {}
 
@@ -53,16 +54,17 @@ record TableCopier(
                 .heaps()
                 .forEach(heap -> ranges.addAll(listRanges(connection, table, heap, loader))));
     progress.startCopy(ranges.size());
-    // The tables with names come first, so that fewer renames repeat the copy.
-    Map<Boolean, Queue<Range>> rangesByHasNames =
-        ranges.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    range -> CopiedNames.isPrintedBy(range.table()),
-                    Collectors.toCollection(ConcurrentLinkedQueue::new)));
-    copyInParallel(requireNonNull(rangesByHasNames.get(true)));
+    // A TRUNCATE before a heap is read repeats the whole copy.
+    ranges.sort(
+        Comparator.comparing((Range range) -> !progress.wasRewritten(range.heap().oid()))
+            .thenComparingLong(Range::heapBytes));
+    // So does a rename before the names are checked.
+    int namesEndIndex =
+        Lists.transform(ranges, range -> CopiedNames.isPrintedBy(range.table())).lastIndexOf(true)
+            + 1;
+    copyInParallel(new ConcurrentLinkedQueue<>(ranges.subList(0, namesEndIndex)));
     names.requireSameNames(connection);
-    copyInParallel(requireNonNull(rangesByHasNames.get(false)));
+    copyInParallel(new ConcurrentLinkedQueue<>(ranges.subList(namesEndIndex, ranges.size())));
   }
 
   private void copyInParallel(Queue<Range> ranges) throws InterruptedException {
@@ -95,15 +97,15 @@ record TableCopier(
             .collect(Collectors.joining(", "));
     return connection.queryRows(
         """
-        SELECT oid::regclass::text,
-          generate_series(0, coalesce(pg_relation_size(oid), 0) / current_setting('block_size')::int, ?)
-        FROM pg_class WHERE oid = ?
+        SELECT oid::regclass::text, generate_series(0, size / current_setting('block_size')::int, ?), size
+        FROM pg_class, coalesce(pg_relation_size(oid), 0) size WHERE oid = ?
         """,
         row ->
             new Range(
                 table,
                 heap,
                 row.getString(1),
+                row.getLong(3),
                 "SELECT %s FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)' AND (%s)"
                     .formatted(
                         columns,
@@ -119,7 +121,14 @@ record TableCopier(
   private void copyRanges(Queue<Range> ranges) {
     try (SourceConnection connection = SourceConnection.open(source, false)) {
       connection.importSnapshot(snapshot);
+      connection.executeSql("SAVEPOINT unlocked");
+      long lockedOid = 0;
       for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
+        if (range.heap().oid() != lockedOid) {
+          // The source's DDL need not wait for the lock of a heap that has been read.
+          connection.executeSql("ROLLBACK TO unlocked");
+          lockedOid = range.heap().oid();
+        }
         lockHeap(connection, range);
         requireSameColumns(connection, range);
         names.addReferences(connection, range.table(), range.rowsSql());
@@ -133,7 +142,7 @@ record TableCopier(
   }
 
   /** A table that was truncated or rewritten after the snapshot would appear empty in it. */
-  private static void lockHeap(SourceConnection connection, Range range) {
+  private void lockHeap(SourceConnection connection, Range range) {
     connection.executeSql("SELECT FROM ONLY " + range.heapName() + " LIMIT 0");
     if (!connection
         .queryTexts(
@@ -141,6 +150,7 @@ record TableCopier(
             range.heapName(),
             range.heap().fileNode())
         .contains("t")) {
+      progress.recordRewrittenHeap(range.heap().oid());
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "source table " + range.heapName() + " was truncated or rewritten during the copy");
