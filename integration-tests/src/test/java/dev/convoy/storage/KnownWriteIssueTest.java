@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.PendingStatement;
@@ -51,6 +52,43 @@ final class KnownWriteIssueTest {
         "batches-7",
         "INSERT INTO known_stock VALUES (1, 1), (1, 2) ON CONFLICT (id) DO UPDATE SET id = 10 + random() * 1000",
         "00000");
+  }
+
+  /** PostgreSQL waits at the first row, before it finds the duplicates of the others. */
+  @Test
+  void waitsForAnOpenInsertBesideDuplicatesOnItsIndexShard() throws Exception {
+    client.execute(
+        """
+        INSERT INTO known_stock SELECT id, id FROM generate_series(2, 400) id;
+        ALTER TABLE known_stock ADD UNIQUE (n); SET lock_timeout = '200ms'""");
+    try (SqlClient holder = new SqlClient(TestCluster.getShared().connect(3))) {
+      holder.execute("BEGIN; INSERT INTO known_stock VALUES (500, 500)");
+      expectOtherState(
+          "batches-4",
+          """
+          INSERT INTO known_stock SELECT 1000 + n, n FROM generate_series(2, 200) n
+          ON CONFLICT (n) DO UPDATE SET n = CASE known_stock.n WHEN 2 THEN 500 ELSE known_stock.n + 200 END""",
+          "55P03");
+    }
+  }
+
+  /** The time of the first attempt counts toward the retry time, although it is no wait. */
+  @Test
+  void repeatsASlowUpdateAfterAShortWait() throws Exception {
+    Duration timeout = Duration.ofMillis(300);
+    client.execute("SET lock_timeout = " + timeout.toMillis());
+    other.execute("BEGIN; UPDATE known_stock SET n = 1");
+    long startNanos = System.nanoTime();
+    PendingStatement update =
+        PendingStatement.start(
+            client,
+            "UPDATE known_stock SET n = n + (SELECT count(md5(id::text)) FROM generate_series(1, 3000000) id)",
+            other);
+    // The computation alone normally takes longer, so the wait for the row stays short.
+    Thread.sleep(timeout.multipliedBy(2).minusNanos(System.nanoTime() - startNanos));
+    other.execute("COMMIT");
+    String state = update.awaitSqlState();
+    KnownIssues.expectFailure("N36", () -> assertThat(state).isEqualTo("00000"));
   }
 
   private void expectOtherState(String bugId, String sql, String expectedState) throws Exception {
