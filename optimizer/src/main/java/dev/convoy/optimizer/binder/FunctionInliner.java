@@ -74,12 +74,19 @@ record FunctionInliner(Scope scope) {
               if (term != null) {
                 return bindPlainTerm(call, body, term);
               }
-              Relation rows = bindRows(call, body, query);
-              return function.returnsSet()
-                  ? body.enterClause(Clause.VALUES).collectArray(rows)
+              Relation rows = bindUnprojectedRows(call, body, query);
+              VolatileResults results = new VolatileResults(context, rows);
+              if (function.returnsSet()) {
+                return body.enterClause(Clause.VALUES)
+                    .collectArray(projectResults(function, results.correlateRows()));
+              }
+              return results.isVolatile()
+                  ? new DomainValues(context)
+                      .withDomain(results.hoistValue(), function.results().getFirst())
                   : context
                       .deferredValues
-                      .addSingleRowSubquery(rows.createUnorderedPlan(context))
+                      .addSingleRowSubquery(
+                          projectResults(function, rows).createUnorderedPlan(context))
                       .getFirst();
             });
     Expression guard = context.factory.foldConstants(call.createGuard());
@@ -253,6 +260,10 @@ record FunctionInliner(Scope scope) {
   }
 
   private Relation bindRows(FunctionInvocation call, Scope body, Query query) {
+    return projectResults(call.function(), bindUnprojectedRows(call, body, query));
+  }
+
+  private Relation bindUnprojectedRows(FunctionInvocation call, Scope body, Query query) {
     BindingContext context = scope.context();
     FunctionDescriptor function = call.function();
     Relation rows = QueryBinder.bindQuery(body, query);
@@ -279,14 +290,23 @@ record FunctionInliner(Scope scope) {
                     false)
                 : rows.plan());
     builder.addFilter(call.createGuard());
+    return rows.withPlan(builder.getPlan())
+        .withValues(
+            IntStream.range(0, rows.values().size())
+                .mapToObj(index -> convertResult(call, rows.values().get(index), index))
+                .toList());
+  }
+
+  private Relation projectResults(FunctionDescriptor function, Relation rows) {
+    BindingContext context = scope.context();
+    PlanBuilder builder = new PlanBuilder(context, rows.plan());
     List<Expression> values =
         IntStream.range(0, rows.values().size())
             .mapToObj(
                 index ->
                     new DomainValues(context)
                         .withDomain(
-                            builder.prepareExpression(
-                                convertResult(call, rows.values().get(index), index)),
+                            builder.prepareExpression(rows.values().get(index)),
                             function.results().get(index)))
             .toList();
     return rows.withPlan(builder.getPlan()).withValues(values).projectValues(context);
