@@ -10,7 +10,7 @@ Unless a row says otherwise, no node exited, lost its lease, or logged an `OutOf
 | stress-3 | Pass; pass | A key of 620 MB | 54000 |
 | stress-4 | Pass; pass | 200,000 rows; 6,000 labels | 53200; stored |
 | stress-5 | Pass; pass | 10,050 nested updates | 54001 at the depth limit; the backup restores |
-| stress-6 | Pass (the rename took 110 s); not run | 70,000 tables | **Not determined:** no result in 330 s, and no warning in a node's log |
+| stress-6 | Pass (the rename took 110 s); not run | 70,000 tables | 54000 at about 60,000 tables. On one node, [their rename took 192 s](../catalog/schema_rename_policy_check_stress-6.md), and delayed an insert by 9.7 s |
 | stress-7 | Pass; pass | 50 sessions; arrays of 100 MB | 2 stored and 48 got 53200, within 4 s; the connections end (08P01) above 32 MiB |
 | stress-8 | Pass; pass | 2,000,000 elements | Two statements got 57014, and two finished |
 | stress-9 | Pass; pass | 1,000 rows | Read, also after a restart |

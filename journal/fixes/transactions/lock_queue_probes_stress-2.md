@@ -28,4 +28,5 @@ A request that holds no mode is appended without a scan.
 **Cost.** With 1,000 waiters for one table on a node, a deadlock can take 4 to 30 s for each such member (computed). Cancellations and `lock_timeout` are checked every 100 ms instead of 32 ms.
 
 **What remains.** The arrival of 2,970 `LOCK TABLE` statements within a second, on three cold nodes that share four cores, delays an unrelated insert by 5 to 7 s. With the final code, unrelated transactions committed in the one run without other load,
-whose waiters had not all finished after about a minute. In the one run beside a fourth busy node, a node was silent for over a second and lost its lease. 2,970 waiting inserts passed. No test shows this remainder, since it depends on the load.
+whose waiters had not all finished after about a minute. In the one run beside a fourth busy node, a node was silent for over a second and lost its lease. 2,970 waiting inserts passed.
+`KnownLockQueueIssueTest` is expected to fail on one cause: a node reads the whole queue after each change. Sending only the changes needs a new message, and was not tried.

@@ -9,5 +9,6 @@ Found by independent test, batches-4.
 **Fix.** Before such an error is reported, `FailedUpsert` finds the conflicting rows in the same snapshot and has their shards check them. That waits for open writers, and a committed change makes the statement run again. An upsert, update or merge also reports a duplicate key only once its other prepares have ended, since one of them may wait for the transaction that decides its rows. If a conflict key is a unique index, whose prepare follows that of the table, the duplicate first sends the buffered keys of the unique indexes and waits for them too. Of several stored keys, a shard reports only the first that it finds, so another duplicate on the same shard can still end that wait.
 
 **Test.** `ConcurrentKeyTest.computesTheActionOfAnUpsertAfterItsWait`, `ConcurrentKeyTest.waitsBeforeItReportsADuplicate`, `UpsertWaitTest.waitsForTheKeyOfAUniqueIndexBeforeItReportsADuplicate`.
+The open part is expected to fail in `KnownWriteIssueTest`.
 
 **Cost.** An upsert that fails with a data error runs its source and its lookups once more. It may then take further values of a sequence.

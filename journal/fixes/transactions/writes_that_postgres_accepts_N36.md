@@ -10,6 +10,6 @@ Found by independent test, N36, and by a comparison of the manual with the known
 
 Open: a row wait ends after 60 s, and a large `UPDATE` after four attempts and 10 s. The first limit is the only remedy for a deadlock whose probes are lost. The second needs a write that resumes at the changed row. No fix of either was tried.
 
-**Test.** `UpsertWaitTest.failsNoMigrationIfItSkipsAllRows` and `truncatesWithTheIndexesOfTheLatestCatalog`.
+**Test.** `UpsertWaitTest.failsNoMigrationIfItSkipsAllRows` and `truncatesWithTheIndexesOfTheLatestCatalog`. `KnownWriteIssueTest` is expected to fail on the retry time, which a short `lock_timeout` replaces there. No test waits for the 60 s.
 
 **Cost.** Not measured.
