@@ -154,14 +154,19 @@ final class RestoredMeaningTest {
           CREATE FUNCTION west.get_origin() RETURNS text STABLE SET search_path = west
             RETURN (SELECT concat(origin, current_schema) FROM west.list_trips() JOIN old_trips USING (origin));
           CREATE VIEW origins AS SELECT origin, west.get_origin() FROM west.list_trips();
+          CREATE FUNCTION west.list_copies() RETURNS SETOF old_trips STABLE LANGUAGE sql AS 'TABLE public.all_trips';
+          CREATE VIEW copies AS SELECT origin FROM west.list_copies();
           ALTER TABLE old_trips RENAME TO trips; ALTER TABLE trips RENAME origin TO swap;
           ALTER TABLE trips RENAME target TO origin; ALTER TABLE trips RENAME swap TO target""");
+      original.execute(
+          "CREATE OR REPLACE FUNCTION west.list_copies() RETURNS SETOF trips STABLE BEGIN ATOMIC TABLE trips; END");
       runCommand(source, "backup", kind, directory.resolve("backup")).getCheckedOutput();
       runCommand(target, "restore", kind, directory.resolve("backup")).getCheckedOutput();
       for (SqlClient client : List.of(original, restored)) {
         client.execute("ALTER TABLE trips RENAME origin TO port");
         assertThat(client.queryValue("SELECT origins.*, port FROM origins, west.list_trips()"))
             .isEqualTo("OSL|OSLwest|HAM");
+        assertThat(client.queryValue("TABLE copies")).isEqualTo("OSL");
       }
     }
   }

@@ -153,7 +153,8 @@ record FunctionBinder(BindingContext context) {
                 () ->
                     findResultTable(create)
                         .map(table -> new QualifiedName(table.schema(), table.name())))
-            .filter(_ -> !create.hasStandardBody())
+            // A standard body has a result table only if it has replaced a quoted one.
+            .filter(_ -> !create.hasStandardBody() || create.resultTable() != null)
             .filter(name -> name.schema() != null && SchemaNames.isUserSchema(name.getSchema()));
     return (hasFixedCollation || returnsRow || resultTable.isPresent())
             && rules.clusterVersion().isAtLeast(ClusterVersion.V5)
