@@ -105,14 +105,15 @@ final class DatabaseProbe {
 
   private String formatColumns(String relation, String suffixSql, String condition)
       throws SQLException {
-    return String.join(
-        ", ",
+    List<String> items =
         client.queryRows(
             """
         SELECT quote_ident(attname) || %s FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
           LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
         WHERE attrelid = %s::regclass AND attnum > 0 AND NOT attisdropped AND %s ORDER BY attnum"""
-                .formatted(suffixSql, quoteLiteral(relation), condition)));
+                .formatted(suffixSql, quoteLiteral(relation), condition));
+    // The catalog lists no column of an invalid view.
+    return items.isEmpty() ? "id" : String.join(", ", items);
   }
 
   /** No flaw of the text format can hide a difference of these rows. */
