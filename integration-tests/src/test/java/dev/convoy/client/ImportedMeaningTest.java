@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the import of a dump leaves out does not change the meaning of what it keeps. */
 final class ImportedMeaningTest {
@@ -76,6 +78,30 @@ final class ImportedMeaningTest {
         .getCheckedOutput();
     assertThat(client.queryRows("INSERT INTO kept.bills DEFAULT VALUES RETURNING *"))
         .containsExactly("INV-8|1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n"})
+  void keepsTheLineBreaksOfLiterals(String lineBreak) throws Exception {
+    importDump(
+            """
+            CREATE TABLE kept.bills (
+                note text DEFAULT 'a
+            b'::text
+            );
+            INSERT INTO kept.bills VALUES ('c\r
+            d');
+            """
+                .replace("\n", lineBreak))
+        .getCheckedOutput();
+    client.execute("INSERT INTO kept.bills DEFAULT VALUES");
+    assertThat(client.queryRows("TABLE kept.bills ORDER BY 1")).containsExactly("a\nb", "c\r\nd");
+  }
+
+  @Test
+  void refusesACompressedDump() throws Exception {
+    Path file = Files.createFile(directory.resolve("dump.sql.gz"));
+    assertThat(runCommand(cluster, "import", file).output()).contains("decompress it");
   }
 
   @Test

@@ -354,6 +354,19 @@ final class RestorableBackupTest {
   }
 
   @Test
+  void keepsTheSequenceOfSetvalInAView() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE SEQUENCE ids; CREATE SCHEMA west; SET search_path = west; CREATE SEQUENCE ids;
+        CREATE VIEW resets AS SELECT setval('ids', 5); RESET search_path""");
+    restoreBackup(LOGICAL).getCheckedOutput();
+    assertThat(restored.queryValue("TABLE west.resets")).isEqualTo("5");
+    assertThat(restored.queryRows("SELECT nextval('west.ids'), nextval('public.ids')"))
+        .containsExactly("6|1");
+  }
+
+  @Test
   void keepsTheTextOfAKeyInALiteral() throws SQLException {
     String text = ", CONSTRAINT \"depots\" PRIMARY KEY (id)";
     takeBackup(

@@ -5,6 +5,7 @@ import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.grammar.PostgresParser.CastCallContext;
 import dev.convoy.parser.grammar.PostgresParser.CastContext;
+import dev.convoy.parser.grammar.PostgresParser.ExpressionsContext;
 import dev.convoy.parser.grammar.PostgresParser.FunctionCallContext;
 import dev.convoy.parser.grammar.PostgresParser.NameContext;
 import dev.convoy.parser.grammar.PostgresParser.QualifiedNameContext;
@@ -196,12 +197,13 @@ public final class QueryRenamer {
   }
 
   /**
-   * Returns whether {@code literal} is cast to regclass or regtype, or is the argument of a
+   * Returns whether {@code literal} is cast to regclass or regtype, or is the first argument of a
    * function that takes a regclass.
    */
   private static boolean isRelationLiteral(StringContext literal) {
     ParserRuleContext node = literal;
-    while (node.getChildCount() == 1) {
+    while (node.getChildCount() == 1
+        || (node instanceof ExpressionsContext && node.getStart().equals(literal.getStart()))) {
       node = node.getParent();
     }
     ParserRuleContext name =

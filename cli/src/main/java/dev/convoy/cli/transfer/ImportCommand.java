@@ -260,6 +260,9 @@ public final class ImportCommand implements Callable<Integer> {
 
   private Format getFormat(Path file) {
     String name = file.toString().toLowerCase(Locale.ROOT);
+    if (format == null && (name.endsWith(".sql.gz") || name.endsWith(".dump.gz"))) {
+      throw new IllegalArgumentException(file + " is a compressed dump; decompress it first");
+    }
     return format != null
         ? format
         : name.endsWith(".parquet")

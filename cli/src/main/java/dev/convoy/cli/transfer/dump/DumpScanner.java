@@ -80,6 +80,10 @@ final class DumpScanner implements Closeable {
       trackQuotes(text);
       if (closingQuote == null && text.stripTrailing().endsWith(";") && !isInFunctionBody) {
         String statement = sql.substring(0, sql.lastIndexOf(";"));
+        // A conversion of the file's line endings has changed those in its literals too.
+        if (text.endsWith("\r\n")) {
+          statement = statement.replace("\r\n", "\n");
+        }
         long endOffset = offset;
         return statement.startsWith("COPY ")
             ? new DumpStatement(statement, endOffset, skipData(statement) - endOffset)
