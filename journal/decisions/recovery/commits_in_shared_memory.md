@@ -20,5 +20,8 @@ A node with an empty directory does not read it.
 
 **Release 0.3.0** cannot decode the longer record and reply, and does not update the mark (erasure-2). So the entry is recorded only from cluster version 5, and the mark is read only for a directory of format 5.
 
+**Checked.** The simulation models both files. At `da27092b`, 200,000 schedules lost no write, and one had [a known outage](../../fixes/recovery/erased_voter_of_cancelled_move_simulation-3.md).
+Its generator still skips an old disk beside a lost one, so those schedules show that the rules raise no false report; `RestoredClusterTest` shows that they find the loss.
+
 **Cost.** Two system calls for each applied metadata entry, and up to ten small files a second in tmpfs. Neither was measured. A file restore needs `accept-data-loss` as soon as one machine has not rebooted.
 If a cluster was restored on other machines, and a data node's volume later returns to its former machine, that node's mark stops the cluster until the earlier loss is accepted.

@@ -9,6 +9,6 @@ Found by independent test, upkeep-1. No release had this bug.
 **Fix.** That context gets the statement's rules. The other contexts with default rules store no new text below version 5: they check definitions, remove parts of them, bind index predicates by name, or run after the finalization.
 A gateway also refuses (55000) any definition with an id below version 5, so the same mistake elsewhere fails only its statement.
 
-**Test.** `Format4Test.opensAndExtendsTheDirectoryOfAKilledNode` creates each kind of definition at version 4, and searches the metadata log for ids. It was seen failing without the fix. With only the gateway's check, it was seen failing with 55000.
+**Test.** `Format4Test.opensAndExtendsTheDirectoryOfAKilledNode` creates each kind of definition at version 4, and searches the metadata log for ids. It was seen failing without the fix. With only the gateway's check, it was seen failing with 55000. The tester's script passes with either leader, and through a rollback.
 
 **Cost.** Below version 5, each schema change scans the texts of its object once more. Not measured.

@@ -3,6 +3,7 @@
 Found by the simulation, seed 7043289. It is open, and loses nothing.
 
 **Symptom.** A shard moves from the nodes 1, 2 and 3 to 1, 3 and 4. Node 1 is abandoned, and node 4 is down, so the move is cancelled although the group has already changed its voters. Node 4 then returns with an empty disk. The shard never elects a leader.
+Seed 8022661, the only violation in 200,000 later schedules, has the same events, but the receiver returns to a backup from before the move.
 
 **Cause.** Node 3 needs the vote of node 4, which opens no replica because the topology does not assign it one. The voters are reduced only for abandoned nodes, or after an accepted loss.
 

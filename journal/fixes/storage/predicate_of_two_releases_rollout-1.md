@@ -18,5 +18,6 @@ The replica examines the bound filter (`ChangedOperations`), because an index th
 **Remains.** While nodes of both releases run, a query with such an operation gets, for each row, the result of the release that evaluates it. That stores nothing in an index.
 
 **Test.** `ChangedPredicatesTest`; `Format4Test`; `ChangedOperationsTest`; `IndexBuildTest.defersAScanWithAChangedOperationUntilFinalization`. The suite has no build of 0.3.0, so the refusal of a resharding's worker has no test in it.
+The last two were not run without the fix. On three processes, one of 0.3.0, a build and a resharding each gave an index of 1,628 rows before the fix, and the expected 1,000 after it.
 
 **Cost.** If the upgrade step that drops these indexes is skipped, inserts and updates of their tables fail on new nodes until the index is dropped or the upgrade finalized. A resharding can wait as long. No format changes.
