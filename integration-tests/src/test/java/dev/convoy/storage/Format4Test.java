@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.plan.catalog.CallSignatures;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -102,7 +103,9 @@ class Format4Test {
 
   private static void checkDatabase(TestCluster cluster) throws IOException, SQLException {
     try (SqlClient client = cluster.connectAs(1, "convoy")) {
+      // Release 0.3.0 printed no call with its signature.
       assertThat(Format4Fixture.listDefinitions(client))
+          .map(CallSignatures::removeClauses)
           .containsExactlyElementsOf(Files.readAllLines(Format4Fixture.EXPECTED_DEFINITIONS));
       assertThat(Format4Fixture.runChecks(client))
           .containsExactlyElementsOf(Files.readAllLines(Format4Fixture.EXPECTED_RESULTS));
