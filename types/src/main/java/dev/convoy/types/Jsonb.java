@@ -54,6 +54,10 @@ public final class Jsonb implements Comparable<Jsonb> {
   private static final Comparator<byte[]> KEY_ORDER =
       Comparator.<byte[]>comparingInt(key -> key.length).thenComparing(Arrays::compareUnsigned);
 
+  private static final long ELEMENT_COPY_BYTES = 32;
+  // Includes the sorted map of createObject.
+  private static final long MEMBER_COPY_BYTES = 192;
+
   private static final Kind[] KINDS = Kind.values();
   public static final Jsonb NULL = createScalar(Kind.NULL, "null");
 
@@ -254,17 +258,19 @@ public final class Jsonb implements Comparable<Jsonb> {
     return new String(bytes, key.start, key.getByteCount(), UTF_8);
   }
 
-  /** Returns a mutable list of the elements or member values. */
-  public List<Jsonb> copyChildren() {
-    List<Jsonb> children = new ArrayList<>();
+  /** Returns a mutable list of the elements or member values, which it adds to {@code memory}. */
+  public List<Jsonb> copyChildren(WorkingMemory memory) {
+    memory.addBytes(ELEMENT_COPY_BYTES * getChildCount());
+    List<Jsonb> children = new ArrayList<>(getChildCount() + 1);
     for (int index = 0; index < getChildCount(); index++) {
       children.add(getChild(index));
     }
     return children;
   }
 
-  /** Returns a mutable map of the members of an object, in key order. */
-  public Map<String, Jsonb> copyMembers() {
+  /** As {@link #copyChildren}, a map of the members of an object in key order. */
+  public Map<String, Jsonb> copyMembers(WorkingMemory memory) {
+    memory.addBytes(MEMBER_COPY_BYTES * getChildCount());
     Map<String, Jsonb> members = new LinkedHashMap<>();
     for (int index = 0; index < getChildCount(); index++) {
       members.put(getKey(index), getChild(index));

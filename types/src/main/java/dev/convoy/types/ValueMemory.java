@@ -79,7 +79,11 @@ public final class ValueMemory {
 
   /** Returns an empty reservation. */
   public static MemoryReservation createReservation() {
-    return BUDGET.isBound() ? BUDGET.get().get() : new FixedLimit(DEFAULT_LIMIT_BYTES, null);
+    return createReservation(DEFAULT_LIMIT_BYTES);
+  }
+
+  static MemoryReservation createReservation(long maxUnbudgetedBytes) {
+    return BUDGET.isBound() ? BUDGET.get().get() : new FixedLimit(maxUnbudgetedBytes, null);
   }
 
   /** Raises 53200 if the thread has a budget without room for {@code byteCount} more bytes. */

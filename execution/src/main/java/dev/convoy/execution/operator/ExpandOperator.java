@@ -7,6 +7,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Expand;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.GrowingReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.SetFunctions;
 import dev.convoy.types.time.EvaluationContext;
@@ -33,6 +34,7 @@ public final class ExpandOperator extends UnaryOperatorBase {
   private final BatchBuilder sharedRow;
   private final BatchBuilder addedValues;
   private final List<Iterator<?>> iterators = new ArrayList<>();
+  private final GrowingReservation reservation = new GrowingReservation();
   private List<Batch> argumentValues = List.of();
   private Batch batch = new Batch(0);
   private int row;
@@ -123,6 +125,10 @@ public final class ExpandOperator extends UnaryOperatorBase {
                             .map(argument -> argument.evaluate(next))
                             .toArray(Vector[]::new)))
             .toList();
+    // The copy in sharedRow, and the boxed arguments that the iterators hold.
+    reservation.reserveAtLeast(
+        BatchSizes.measureBoxingBytes(next)
+            + argumentValues.stream().mapToLong(BatchSizes::measureBoxingBytes).sum());
     startRow(0);
     return true;
   }

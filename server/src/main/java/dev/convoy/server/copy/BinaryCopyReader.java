@@ -60,7 +60,7 @@ final class BinaryCopyReader {
     parsers =
         copy.ordinals().stream()
             .map(copy.table().getColumnTypes()::get)
-            .map(type -> BinaryFormat.createParser(type, objectNames))
+            .map(type -> memory.addBudget(type, BinaryFormat.createParser(type, objectNames)))
             .toArray(ValueParser[]::new);
   }
 

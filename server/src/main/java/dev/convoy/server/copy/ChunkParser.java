@@ -41,7 +41,8 @@ final class ChunkParser {
       BoundStatement.CopyFrom copy,
       CopyOptions options,
       ObjectNames objectNames,
-      EvaluationContext context) {
+      EvaluationContext context,
+      CopyMemory memory) {
     this.options = options;
     tokenizer = new RowTokenizer(options);
     table = copy.table();
@@ -50,7 +51,10 @@ final class ChunkParser {
     hasColumnList = !fieldColumns.equals(copy.table().columns());
     parsers =
         fieldColumns.stream()
-            .map(column -> objectNames.createParser(column.type(), context))
+            .map(
+                column ->
+                    memory.addBudget(
+                        column.type(), objectNames.createParser(column.type(), context)))
             .toArray(ValueParser[]::new);
     rows = new RowAssembler(copy, context);
     fieldVectors = rows.getFieldVectors();

@@ -72,11 +72,11 @@ public final class CopyLoader {
    */
   public long loadRows(InputStream input, int maxStoredRowBytes) throws IOException {
     try (QueryResources query = openQuery(resources)) {
-      CopyMemory memory = new CopyMemory(query.createReservation(), maxStoredRowBytes);
+      CopyMemory memory = new CopyMemory(query, maxStoredRowBytes);
       return isBinary()
           ? new BinaryCopyReader(copy, objectNames, context, input, query.createTask(), memory)
               .readRows(sink)
-          : loadText(new ChunkReader(input, options, memory), query);
+          : loadText(new ChunkReader(input, options, memory), query, memory);
     }
   }
 
@@ -85,7 +85,8 @@ public final class CopyLoader {
         0, new QueryPriority(NodeClock.getNanos(), 0, FOREGROUND_CPU_NANOS, FOREGROUND_CPU_NANOS));
   }
 
-  private long loadText(ChunkReader reader, QueryResources query) throws IOException {
+  private long loadText(ChunkReader reader, QueryResources query, CopyMemory memory)
+      throws IOException {
     int maxTaskCount = Math.min(MAX_PARALLELISM, resources.getCoreCount()) + 1;
     boolean usesSequence = copy.defaults().values().stream().anyMatch(Expressions::usesSequence);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -94,7 +95,9 @@ public final class CopyLoader {
             !tasks.isEmpty()
                 && (tasks.size() == maxTaskCount || tasks.getFirst().rowCount().isDone());
         ChunkParser parser =
-            canReuse ? finishOldestTask() : new ChunkParser(copy, options, objectNames, context);
+            canReuse
+                ? finishOldestTask()
+                : new ChunkParser(copy, options, objectNames, context, memory);
         if (!readChunk(reader, parser.getChunk())) {
           break;
         }

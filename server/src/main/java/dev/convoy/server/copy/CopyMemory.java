@@ -1,6 +1,10 @@
 package dev.convoy.server.copy;
 
+import dev.convoy.runtime.QueryResources;
 import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.ValueMemory;
+import dev.convoy.types.format.ValueParser;
 
 /** Reserves the buffers of one COPY FROM, which grow with its widest row and do not shrink. */
 final class CopyMemory {
@@ -10,12 +14,14 @@ final class CopyMemory {
   // Besides a large chunk: the parsed vectors and the write buffer, which hold no escapes.
   private static final int VALUE_COPY_COUNT = 2;
 
+  private final QueryResources query;
   private final MemoryReservation reservation;
   private final int maxStoredRowBytes;
   private int maxByteCount;
 
-  CopyMemory(MemoryReservation reservation, int maxStoredRowBytes) {
-    this.reservation = reservation;
+  CopyMemory(QueryResources query, int maxStoredRowBytes) {
+    this.query = query;
+    reservation = query.createReservation();
     this.maxStoredRowBytes = maxStoredRowBytes;
   }
 
@@ -25,6 +31,19 @@ final class CopyMemory {
    */
   int getMaxInputRowBytes() {
     return 4 * maxStoredRowBytes + (1 << 20);
+  }
+
+  /** Lets {@code parser} reserve the elements of an array, which can far exceed their input. */
+  ValueParser addBudget(SqlType type, ValueParser parser) {
+    return type.elementType() == null
+        ? parser
+        : (bytes, offset, length, target) ->
+            ValueMemory.callWithBudget(
+                query::createReservation,
+                () -> {
+                  parser.parseValue(bytes, offset, length, target);
+                  return target;
+                });
   }
 
   /** Call before buffering {@code byteCount} bytes of input. Raises 53200. */

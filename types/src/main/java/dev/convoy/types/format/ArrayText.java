@@ -1,12 +1,13 @@
 package dev.convoy.types.format;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,14 @@ public final class ArrayText {
   private ArrayText() {}
 
   static List<@Nullable Object> parse(SqlType elementType, String text, EvaluationContext context) {
+    try (ParsedElements elements = new ParsedElements()) {
+      parseElements(elementType, text, context, elements);
+      return elements.toList();
+    }
+  }
+
+  private static void parseElements(
+      SqlType elementType, String text, EvaluationContext context, ParsedElements elements) {
     int start = 0;
     int end = text.length();
     while (start < end && isSpace(text.charAt(start))) {
@@ -34,9 +43,8 @@ public final class ArrayText {
       throw createSyntaxError(text);
     }
     String body = input.substring(1, input.length() - 1);
-    ParsedElements elements = new ParsedElements();
     if (body.chars().allMatch(ArrayText::isSpace)) {
-      return elements.toList();
+      return;
     }
     StringBuilder element = new StringBuilder();
     int significantLength = 0;
@@ -82,18 +90,16 @@ public final class ArrayText {
     if (isInQuotes) {
       throw createSyntaxError(text);
     }
-    return elements.toList();
   }
 
   /** Parses an int2vector or oidvector. */
   static List<@Nullable Object> parseVector(
       SqlType elementType, String text, EvaluationContext context) {
-    ParsedElements elements = new ParsedElements();
-    VECTOR_ELEMENT
-        .matcher(text)
-        .results()
-        .forEach(match -> elements.add(TextFormat.parse(elementType, match.group(), context)));
-    return elements.toList();
+    return ParsedElements.collectElements(
+        VECTOR_ELEMENT
+            .matcher(text)
+            .results()
+            .map(match -> TextFormat.parse(elementType, match.group(), context)));
   }
 
   /** Returns the first subscript of the arrays of {@code type}. Raises 0A000 if it varies. */
@@ -111,14 +117,17 @@ public final class ArrayText {
     SqlType elementType = type.getScalarType();
     String bounds =
         elements.isEmpty() || getLowerBound(type) == 1 ? "" : "[0:" + (elements.size() - 1) + "]=";
-    StringJoiner text =
-        type.kind() == TypeKind.VECTOR
-            ? new StringJoiner(" ")
-            : new StringJoiner(",", bounds + "{", "}");
-    for (Object element : elements) {
-      text.add(element == null ? "NULL" : quote(TextFormat.format(elementType, element, context)));
-    }
-    return text.toString();
+    Iterable<String> texts =
+        Iterables.transform(
+            elements,
+            element ->
+                element == null ? "NULL" : quote(TextFormat.format(elementType, element, context)));
+    return type.kind() == TypeKind.VECTOR
+        ? Joiner.on(' ').join(texts)
+        : Joiner.on(',')
+            .appendTo(new StringBuilder(bounds).append('{'), texts)
+            .append('}')
+            .toString();
   }
 
   /** Only these spaces are quoted on output, so any other one is part of its element. */

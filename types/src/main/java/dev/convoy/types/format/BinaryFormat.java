@@ -17,6 +17,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -282,21 +283,22 @@ public final class BinaryFormat {
               + elementType
               + ")");
     }
-    ParsedElements elements = new ParsedElements();
     if (dimensionCount == 0) {
-      return elements.toList();
+      return new ArrayList<>();
     }
     int elementCount = input.getInt();
     if (dimensionCount != 1 || input.getInt() != ArrayText.getLowerBound(type)) {
       throw SqlException.createUnsupported("an array with several dimensions or explicit bounds");
     }
     checkField(elementCount >= 0, "length", elementCount, "array");
-    for (int i = 0; i < elementCount; i++) {
-      int length = input.getInt();
-      checkField(length >= -1, "element length", length, "array");
-      elements.add(length < 0 ? null : parseUntruncated(elementType, readBytes(input, length)));
+    try (ParsedElements elements = new ParsedElements()) {
+      for (int i = 0; i < elementCount; i++) {
+        int length = input.getInt();
+        checkField(length >= -1, "element length", length, "array");
+        elements.add(length < 0 ? null : parseUntruncated(elementType, readBytes(input, length)));
+      }
+      return elements.toList();
     }
-    return elements.toList();
   }
 
   private static void checkField(boolean isValid, String fieldName, int value, String typeName) {

@@ -1,5 +1,7 @@
 package dev.convoy.types.format;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
 import dev.convoy.types.JsonOutput;
 import dev.convoy.types.Jsonb;
 import dev.convoy.types.Jsonb.Kind;
@@ -10,7 +12,6 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts SQL values to JSON, as {@code to_json} does. */
@@ -46,9 +47,9 @@ public final class JsonConverter {
 
   public static String formatArray(
       SqlType elementType, List<?> elements, String separator, EvaluationContext context) {
-    return elements.stream()
-        .map(element -> formatValue(elementType, element, context))
-        .collect(Collectors.joining(separator, "[", "]"));
+    Iterable<String> texts =
+        Iterables.transform(elements, element -> formatValue(elementType, element, context));
+    return Joiner.on(separator).appendTo(new StringBuilder("["), texts).append(']').toString();
   }
 
   /** Returns {@code key} as a JSON string. Raises {@code nullState} for NULL. */

@@ -6,6 +6,9 @@ import com.google.common.primitives.Ints;
 import dev.convoy.types.Jsonb;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a path into a document: a key for an object, an index for an array, or both. */
@@ -61,17 +64,24 @@ public final class JsonStep {
 
   /** Returns the text of the matching child of {@code json}; the last one for a duplicate key. */
   public @Nullable String findChild(String json) {
-    List<JsonText.Child> children = JsonText.listChildren(json);
     if (JsonText.getKind(json) == Jsonb.Kind.ARRAY) {
-      return index < -children.size() || index >= children.size()
-          ? null
-          : children.get(Math.floorMod(index, children.size())).json();
+      long position = index < 0 ? index + JsonText.countChildren(json) : index;
+      AtomicInteger nextPosition = new AtomicInteger();
+      return findLastChild(json, _ -> nextPosition.getAndIncrement() == position);
     }
     String name = key == null ? null : new String(key, UTF_8);
-    return children.reversed().stream()
-        .filter(child -> Objects.equals(child.key(), name))
-        .map(JsonText.Child::json)
-        .findFirst()
-        .orElse(null);
+    return findLastChild(json, child -> Objects.equals(child.key(), name));
+  }
+
+  private static @Nullable String findLastChild(String json, Predicate<JsonText.Child> isMatch) {
+    AtomicReference<@Nullable String> lastMatch = new AtomicReference<>();
+    JsonText.visitChildren(
+        json,
+        child -> {
+          if (isMatch.test(child)) {
+            lastMatch.set(child.json());
+          }
+        });
+    return lastMatch.get();
   }
 }

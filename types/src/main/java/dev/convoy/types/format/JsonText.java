@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.JsonOutput;
 import dev.convoy.types.Jsonb;
 import dev.convoy.types.JsonbBuilder;
@@ -13,15 +14,23 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.numeric.Decimals;
 import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON text. */
 public final class JsonText {
+  /** A longer text is not copied for the parser, and its children are not held in a list. */
+  private static final int MAX_BUFFERED_LENGTH = 1 << 16;
+
+  private static final int CHILDREN_PER_CHECKPOINT = 4096;
   private static final JsonFactory FACTORY = createFactory(Jsonb.MAX_DEPTH);
   private static final JsonFactory UNLIMITED_FACTORY = createFactory(Integer.MAX_VALUE);
   private static final ScopedValue<JsonFactory> SCOPED_FACTORY = ScopedValue.newInstance();
@@ -70,7 +79,7 @@ public final class JsonText {
 
   public static Jsonb parse(String json) {
     checkEscapes(json);
-    // The parser has a copy of the text, and another of its current token.
+    // The parser has two copies of its current token, which may be most of the text.
     try (JsonbBuilder builder = new JsonbBuilder(4L * json.length())) {
       return readDocument(json, parser -> readJsonb(parser, builder));
     }
@@ -102,50 +111,98 @@ public final class JsonText {
   }
 
   /**
-   * Returns the members or elements of {@code json}, including duplicate keys; none for a scalar.
+   * Passes the members or elements of {@code json} to {@code visitor}, including duplicate keys;
+   * none for a scalar. Returns their number.
    */
-  public static List<Child> listChildren(String json) {
+  public static int visitChildren(String json, Consumer<Child> visitor) {
     return readDocument(
         json,
         parser -> {
-          List<Child> children = new ArrayList<>();
+          int childCount = 0;
           boolean isContainer = parser.currentToken().isStructStart();
           while (isContainer && !parser.nextToken().isStructEnd()) {
-            String key = parser.hasToken(JsonToken.FIELD_NAME) ? readKey(parser) : null;
-            int start = (int) parser.currentTokenLocation().getCharOffset();
-            parser.skipChildren().finishToken();
-            children.add(
-                new Child(
-                    key, json.substring(start, (int) parser.currentLocation().getCharOffset())));
+            visitor.accept(readChild(parser, json));
+            if (++childCount % CHILDREN_PER_CHECKPOINT == 0) {
+              Cancellation.checkCancellation();
+            }
           }
-          return children;
+          return childCount;
         });
+  }
+
+  public static int countChildren(String json) {
+    return visitChildren(json, _ -> {});
+  }
+
+  /** Returns the children of {@link #visitChildren}. Raises their errors before it returns. */
+  public static Iterator<Child> iterateChildren(String json) {
+    if (json.length() <= MAX_BUFFERED_LENGTH) {
+      List<Child> children = new ArrayList<>();
+      visitChildren(json, children::add);
+      return children.iterator();
+    }
+    int childCount = countChildren(json);
+    try {
+      // The parser has no resource that needs closing.
+      JsonParser parser = createParser(json);
+      parser.nextToken();
+      return IntStream.range(0, childCount).mapToObj(_ -> readNextChild(parser, json)).iterator();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Child readNextChild(JsonParser parser, String json) {
+    try {
+      parser.nextToken();
+      return readChild(parser, json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Child readChild(JsonParser parser, String json) throws IOException {
+    String key = parser.hasToken(JsonToken.FIELD_NAME) ? readKey(parser) : null;
+    int start = (int) parser.currentTokenLocation().getCharOffset();
+    parser.skipChildren().finishToken();
+    return new Child(key, json.substring(start, (int) parser.currentLocation().getCharOffset()));
   }
 
   /** Returns {@code json} without white space and without the members whose value is null. */
   public static String stripNulls(String json) {
-    return readDocument(json, JsonText::readWithoutNulls);
+    return readDocument(json, parser -> appendWithoutNulls(parser, new StringBuilder())).toString();
   }
 
-  private static String readWithoutNulls(JsonParser parser) throws IOException {
+  /** Returns {@code output}. */
+  private static StringBuilder appendWithoutNulls(JsonParser parser, StringBuilder output)
+      throws IOException {
     if (!parser.currentToken().isStructStart()) {
-      return parser.hasToken(JsonToken.VALUE_STRING)
-          ? JsonOutput.quoteString(readString(parser))
-          : parser.getText();
+      return output.append(
+          parser.hasToken(JsonToken.VALUE_STRING)
+              ? JsonOutput.quoteString(readString(parser))
+              : parser.getText());
     }
     boolean isObject = parser.hasToken(JsonToken.START_OBJECT);
-    StringJoiner output = new StringJoiner(",", isObject ? "{" : "[", isObject ? "}" : "]");
+    int emptyLength = output.append(isObject ? '{' : '[').length();
     while (!parser.nextToken().isStructEnd()) {
       String prefix = isObject ? JsonOutput.quoteString(readKey(parser)) + ":" : "";
       if (!isObject || !parser.hasToken(JsonToken.VALUE_NULL)) {
-        output.add(prefix + readWithoutNulls(parser));
+        output.append(output.length() > emptyLength ? "," : "").append(prefix);
+        appendWithoutNulls(parser, output);
       }
     }
-    return output.toString();
+    return output.append(isObject ? '}' : ']');
+  }
+
+  private static JsonParser createParser(String json) throws IOException {
+    JsonFactory factory = SCOPED_FACTORY.orElse(FACTORY);
+    return json.length() <= MAX_BUFFERED_LENGTH
+        ? factory.createParser(json.toCharArray())
+        : factory.createParser(new StringReader(json));
   }
 
   private static <T> T readDocument(String json, ValueReader<T> reader) {
-    try (JsonParser parser = SCOPED_FACTORY.orElse(FACTORY).createParser(json.toCharArray())) {
+    try (JsonParser parser = createParser(json)) {
       if (parser.nextToken() == null) {
         throw new JsonParseException(parser, "the input has no value");
       }

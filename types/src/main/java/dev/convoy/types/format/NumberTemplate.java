@@ -1,5 +1,6 @@
 package dev.convoy.types.format;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.math.BigDecimal;
@@ -33,7 +34,14 @@ public final class NumberTemplate {
   private final int fixedDigitCount;
 
   public NumberTemplate(String template) {
-    TOKEN.matcher(template).results().forEach(token -> tokens.add(normalizeToken(token.group())));
+    TOKEN
+        .matcher(template)
+        .results()
+        .forEach(
+            token -> {
+              Cancellation.checkCancellation();
+              tokens.add(normalizeToken(token.group()));
+            });
     isPadded = !tokens.removeIf("FM"::equals);
     checkSigns(template);
     if (tokens.contains("RN") || tokens.contains("EEEE") || tokens.contains("V")) {

@@ -1,6 +1,8 @@
 package dev.convoy.types.format;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Joiner;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.TypeKind;
@@ -110,10 +112,13 @@ public final class ObjectKeys {
     Matcher matcher = IDENTIFIER.matcher(text);
     int end = -1;
     while (matcher.find()) {
-      identifiers.add(
-          matcher.group(1) != null
-              ? matcher.group(1).replace("\"\"", "\"")
-              : Ascii.toLowerCase(matcher.group(2)));
+      // A fourth identifier already causes the error below.
+      if (identifiers.size() < 4) {
+        identifiers.add(
+            matcher.group(1) != null
+                ? matcher.group(1).replace("\"\"", "\"")
+                : Ascii.toLowerCase(matcher.group(2)));
+      }
       end = matcher.end();
     }
     if (end != text.length()) {
@@ -161,12 +166,19 @@ public final class ObjectKeys {
           "expected a list of argument types in \"" + text + "\"");
     }
     return parseName(signature.group(1), truncation, SqlState.INVALID_NAME)
-        + ARGUMENT
-            .matcher(signature.group(2))
-            .results()
-            .map(
-                argument ->
-                    parseType(argument.group(), truncation).replace(SYSTEM_SCHEMA + ".", ""))
-            .collect(Collectors.joining(",", "(", ")"));
+        + "("
+        + Joiner.on(',')
+            .join(
+                ARGUMENT
+                    .matcher(signature.group(2))
+                    .results()
+                    .map(
+                        argument -> {
+                          Cancellation.checkCancellation();
+                          return parseType(argument.group(), truncation)
+                              .replace(SYSTEM_SCHEMA + ".", "");
+                        })
+                    .iterator())
+        + ")";
   }
 }

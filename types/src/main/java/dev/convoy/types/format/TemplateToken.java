@@ -1,5 +1,6 @@
 package dev.convoy.types.format;
 
+import dev.convoy.types.Cancellation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ record TemplateToken(String field, String text, String prefix, String suffix, bo
     List<TemplateToken> tokens = new ArrayList<>();
     Matcher token = TOKEN.matcher(template);
     while (token.find()) {
+      Cancellation.checkCancellation();
       String field = token.group("field");
       if (field != null) {
         tokens.add(

@@ -4,6 +4,7 @@ import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 
+import com.google.common.base.Joiner;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -418,13 +418,15 @@ final class ArrayFunctions {
         (long) call.getElements(0).size() * call.getText(1).length()
             + call.getElements(0).stream().filter(Objects::isNull).count()
                 * call.getText(2, "").length());
-    return call.getElements(0).stream()
-        .filter(value -> value != null || call.hasValue(2))
-        .map(
-            value ->
-                value == null
-                    ? call.getText(2)
-                    : TextFormat.format(elementType, value, call.getContext()))
-        .collect(Collectors.joining(call.getText(1)));
+    return Joiner.on(call.getText(1))
+        .join(
+            call.getElements(0).stream()
+                .filter(value -> value != null || call.hasValue(2))
+                .map(
+                    value ->
+                        value == null
+                            ? call.getText(2)
+                            : TextFormat.format(elementType, value, call.getContext()))
+                .iterator());
   }
 }

@@ -10,6 +10,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.ParsedElements;
 import dev.convoy.types.format.Strings;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.kernel.FastPath;
@@ -199,19 +200,19 @@ public final class Casts {
       case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           convertToOid(convertToInteger(value, SqlType.BIGINT), source);
       case ARRAY, VECTOR, ZERO_BASED_ARRAY, MIXED_BASE_ARRAY ->
-          ((List<?>) value)
-              .stream()
-                  .map(
-                      element ->
-                          element == null || isTimeOfInfinity(element, target.getScalarType())
-                              ? null
-                              : convertValue(
-                                  element,
-                                  requireNonNull(source.elementType()),
-                                  requireNonNull(target.elementType()),
-                                  mode,
-                                  call))
-                  .toList();
+          ParsedElements.collectElements(
+              ((List<?>) value)
+                  .stream()
+                      .map(
+                          element ->
+                              element == null || isTimeOfInfinity(element, target.getScalarType())
+                                  ? null
+                                  : convertValue(
+                                      element,
+                                      requireNonNull(source.elementType()),
+                                      requireNonNull(target.elementType()),
+                                      mode,
+                                      call)));
       case TEXT, VARCHAR, CHAR, NAME, BYTE_CHAR, UNKNOWN, UUID, RECORD, JSON, JSONB, BYTEA, ENUM ->
           value;
       case INTERVAL -> value instanceof Long time ? new Interval(0, 0, time) : value;

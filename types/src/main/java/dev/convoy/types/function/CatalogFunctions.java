@@ -26,7 +26,7 @@ final class CatalogFunctions {
             "parse_ident",
             SqlType.createArray(SqlType.TEXT),
             List.of(SqlType.TEXT),
-            call -> splitQualifiedName(call.getText(0)))
+            CatalogFunctions::splitQualifiedName)
         .markFailing();
     // convoy_require(value, state, message) raises the SqlState of that name if only the value is
     // NULL. convoy_require(value, kind, name) raises that no object of that ObjectKind has the
@@ -64,7 +64,8 @@ final class CatalogFunctions {
                             .iterator()));
   }
 
-  private static List<String> splitQualifiedName(String name) {
+  private static List<String> splitQualifiedName(Arguments call) {
+    String name = call.getText(0);
     List<String> parts = new ArrayList<>();
     Matcher matcher = NAME_PART.matcher(name);
     int end = -1;
@@ -73,6 +74,7 @@ final class CatalogFunctions {
           matcher.group(1) != null
               ? matcher.group(1).replace("\"\"", "\"")
               : matcher.group(2).toLowerCase(Locale.ROOT));
+      call.reserveElements(parts.size());
       end = matcher.end();
     }
     if (end != name.length()) {

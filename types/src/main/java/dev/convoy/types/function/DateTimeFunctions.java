@@ -291,7 +291,13 @@ final class DateTimeFunctions {
   }
 
   private static DateTimeTemplate getTemplate(Arguments call) {
-    return call.getCompiled(call.getText(1), DateTimeTemplate.class, DateTimeTemplate::new);
+    return call.getCompiled(
+        call.getText(1),
+        DateTimeTemplate.class,
+        text -> {
+          call.reserveElements(text.length());
+          return new DateTimeTemplate(text);
+        });
   }
 
   private static ZoneId getNamedZone(Arguments call, int index) {

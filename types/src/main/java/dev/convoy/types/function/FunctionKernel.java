@@ -2,6 +2,7 @@ package dev.convoy.types.function;
 
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.WorkingMemory;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.FlatOperand;
 import dev.convoy.types.vector.Batch;
@@ -9,6 +10,7 @@ import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one call or cast on vectors, reusing its result. Belongs to one thread. */
@@ -17,6 +19,8 @@ public final class FunctionKernel {
   private static final long CHECKPOINT_INTERVAL_NANOS = 200_000;
 
   private final Arguments rowArguments;
+  // The other arguments are constants, which the fast path may read.
+  private final int[] variableIndexes;
   private final boolean isStrict;
   private final Overload.Body body;
   private final @Nullable FastPath fastPath;
@@ -29,6 +33,10 @@ public final class FunctionKernel {
   FunctionKernel(
       Arguments rowArguments, boolean isStrict, Overload.Body body, @Nullable FastPath fastPath) {
     this.rowArguments = rowArguments;
+    variableIndexes =
+        IntStream.range(0, rowArguments.getCount())
+            .filter(index -> !rowArguments.hasValue(index))
+            .toArray();
     this.isStrict = isStrict;
     this.body = body;
     this.fastPath = fastPath;
@@ -58,6 +66,18 @@ public final class FunctionKernel {
         return result;
       }
     }
+    try (WorkingMemory memory = new WorkingMemory()) {
+      memory.addBytes(BatchSizes.measureBoxingBytes(new Batch(rowCount, arguments)));
+      evaluateRows(arguments, rowCount);
+    } finally {
+      for (int index : variableIndexes) {
+        rowArguments.setValue(index, null);
+      }
+    }
+    return result;
+  }
+
+  private void evaluateRows(Vector[] arguments, int rowCount) {
     result.clear();
     long byteCount = 0;
     long maxByteCount = group.getMaxResultBytes();
@@ -83,7 +103,6 @@ public final class FunctionKernel {
     if (hasWideResult) {
       reportRetainedBytes();
     }
-    return result;
   }
 
   private void checkFastResult(int rowCount) {

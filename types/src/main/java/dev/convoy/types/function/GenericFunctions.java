@@ -349,7 +349,13 @@ final class GenericFunctions {
 
   private static String formatNumber(Arguments call) {
     NumberTemplate template =
-        call.getCompiled(call.getText(1), NumberTemplate.class, NumberTemplate::new);
+        call.getCompiled(
+            call.getText(1),
+            NumberTemplate.class,
+            text -> {
+              call.reserveElements(text.length());
+              return new NumberTemplate(text);
+            });
     return switch (requireNonNull(call.getValue(0))) {
       case Double number -> template.formatFloat(number, call.getType(0).equals(REAL) ? 6 : 15);
       case Long number -> template.formatDecimal(BigDecimal.valueOf(number));

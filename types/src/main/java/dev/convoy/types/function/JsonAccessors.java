@@ -6,6 +6,7 @@ import static dev.convoy.types.SqlType.JSONB;
 import static dev.convoy.types.SqlType.TEXT;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.convoy.types.JsonOutput;
 import dev.convoy.types.Jsonb;
 import dev.convoy.types.Jsonb.Kind;
@@ -14,12 +15,14 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.JsonStep;
 import dev.convoy.types.format.JsonText;
+import dev.convoy.types.format.ParsedElements;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.kernel.JsonbPaths;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,11 +59,7 @@ final class JsonAccessors {
               type + "_array_length",
               INTEGER,
               List.of(type),
-              call ->
-                  (long)
-                      (requireKind(call, Kind.ARRAY) instanceof Jsonb array
-                          ? array.getChildCount()
-                          : listValues(getDocument(call)).size()))
+              call -> countValues(requireKind(call, Kind.ARRAY)))
           .markFailing();
     }
     table.define(
@@ -140,8 +139,10 @@ final class JsonAccessors {
               List.of(type),
               call ->
                   requireKind(call, Kind.OBJECT) instanceof Jsonb object
-                      ? object.copyMembers().keySet().iterator()
-                      : JsonText.listChildren(call.getText(0)).stream()
+                      ? IntStream.range(0, object.getChildCount())
+                          .mapToObj(object::getKey)
+                          .iterator()
+                      : Streams.stream(JsonText.iterateChildren(call.getText(0)))
                           .map(JsonText.Child::key)
                           .iterator())
           .markFailing();
@@ -163,7 +164,7 @@ final class JsonAccessors {
               type,
               List.of(type),
               call ->
-                  listValues(requireKind(call, Kind.ARRAY)).stream()
+                  streamValues(requireKind(call, Kind.ARRAY))
                       .map(element -> requireKind(call, element, Kind.OBJECT))
                       .iterator())
           .markFailing();
@@ -172,7 +173,7 @@ final class JsonAccessors {
 
   private static void defineExpansion(FunctionTable table, String name, SqlType type, Kind kind) {
     table
-        .define(name, type, List.of(type), call -> listValues(requireKind(call, kind)).iterator())
+        .define(name, type, List.of(type), call -> streamValues(requireKind(call, kind)).iterator())
         .markFailing();
     table
         .define(
@@ -180,9 +181,7 @@ final class JsonAccessors {
             TEXT,
             List.of(type),
             call ->
-                listValues(requireKind(call, kind)).stream()
-                    .map(JsonAccessors::convertToText)
-                    .iterator())
+                streamValues(requireKind(call, kind)).map(JsonAccessors::convertToText).iterator())
         .markFailing();
   }
 
@@ -216,10 +215,17 @@ final class JsonAccessors {
     return document;
   }
 
-  private static List<?> listValues(Object document) {
+  private static long countValues(Object document) {
     return document instanceof Jsonb jsonb
-        ? jsonb.copyChildren()
-        : JsonText.listChildren((String) document).stream().map(JsonText.Child::json).toList();
+        ? jsonb.getChildCount()
+        : JsonText.countChildren((String) document);
+  }
+
+  /** Creates each element or member value only when it is read. */
+  private static Stream<?> streamValues(Object document) {
+    return document instanceof Jsonb jsonb
+        ? IntStream.range(0, jsonb.getChildCount()).mapToObj(jsonb::getChild)
+        : Streams.stream(JsonText.iterateChildren((String) document)).map(JsonText.Child::json);
   }
 
   private static @Nullable Object findChild(Object document, JsonStep step) {
@@ -255,13 +261,13 @@ final class JsonAccessors {
   private static @Nullable Object convertToTextArray(Arguments call) {
     Object document = getDocument(call);
     if (getKind(document) == Kind.ARRAY) {
-      List<?> elements = listValues(document);
       // As in PostgreSQL, the first element decides the number of dimensions.
-      if (elements.isEmpty() || getKind(elements.getFirst()) != Kind.ARRAY) {
-        return elements.stream().map(element -> convertField(element, call)).toList();
+      if (streamValues(document).limit(1).noneMatch(element -> getKind(element) == Kind.ARRAY)) {
+        return ParsedElements.collectElements(
+            streamValues(document).map(element -> convertField(element, call)));
       }
-      if (elements.stream()
-          .allMatch(element -> getKind(element) == Kind.ARRAY && listValues(element).isEmpty())) {
+      if (streamValues(document)
+          .allMatch(element -> getKind(element) == Kind.ARRAY && countValues(element) == 0)) {
         return List.of();
       }
       throw SqlException.createUnsupported("a multidimensional array");

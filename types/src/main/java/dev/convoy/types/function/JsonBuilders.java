@@ -136,15 +136,18 @@ final class JsonBuilders {
               ? "array must have even number of elements"
               : "mismatched array dimensions");
     }
-    StringJoiner members = new StringJoiner(", ", "{", "}");
+    StringBuilder members = new StringBuilder("{");
     for (int index = 0; index < keys.size(); index += isInterleaved ? 2 : 1) {
-      members.add(
-          JsonConverter.formatKey(
-                  TEXT, keys.get(index), SqlState.NULL_VALUE_NOT_ALLOWED, call.getContext())
-              + " : "
-              + JsonConverter.formatValue(
+      members
+          .append(index == 0 ? "" : ", ")
+          .append(
+              JsonConverter.formatKey(
+                  TEXT, keys.get(index), SqlState.NULL_VALUE_NOT_ALLOWED, call.getContext()))
+          .append(" : ")
+          .append(
+              JsonConverter.formatValue(
                   TEXT, values.get(isInterleaved ? index + 1 : index), call.getContext()));
     }
-    return members.toString();
+    return members.append('}').toString();
   }
 }

@@ -8,9 +8,12 @@ import static dev.convoy.types.function.JsonAccessors.TEXT_ARRAY;
 
 import dev.convoy.types.Jsonb;
 import dev.convoy.types.Jsonb.Kind;
+import dev.convoy.types.JsonbBuilder;
+import dev.convoy.types.JsonbCursor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.WorkingMemory;
 import dev.convoy.types.format.JsonStep;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +33,7 @@ final class JsonbUpdates {
   }
 
   /** An {@code action} at the end of {@code path}. All earlier steps must exist. */
-  private record PathUpdate(List<?> path, Action action, Jsonb value) {
+  private record PathUpdate(List<?> path, Action action, Jsonb value, WorkingMemory memory) {
     Jsonb updateDocument(Jsonb document) {
       checkContainer(document, action == Action.DELETE ? "delete path in" : "set path in");
       if (path.isEmpty() || (document.getChildCount() == 0 && !addsMissing())) {
@@ -53,8 +56,8 @@ final class JsonbUpdates {
             "path element at position " + (depth + 1) + " is null");
       }
       return switch (target.getKind()) {
-        case OBJECT -> updateObject(target.copyMembers(), step, depth);
-        case ARRAY -> updateArray(target.copyChildren(), step, depth);
+        case OBJECT -> updateObject(target.copyMembers(memory), step, depth);
+        case ARRAY -> updateArray(target.copyChildren(memory), step, depth);
         default -> target;
       };
     }
@@ -169,9 +172,11 @@ final class JsonbUpdates {
   }
 
   private static Jsonb updatePath(Arguments call, Action action) {
-    return new PathUpdate(
-            call.getElements(1), action, call.hasValue(2) ? call.getJsonb(2) : Jsonb.NULL)
-        .updateDocument(call.getJsonb(0));
+    try (WorkingMemory memory = new WorkingMemory()) {
+      return new PathUpdate(
+              call.getElements(1), action, call.hasValue(2) ? call.getJsonb(2) : Jsonb.NULL, memory)
+          .updateDocument(call.getJsonb(0));
+    }
   }
 
   private static Jsonb setPath(Arguments call) {
@@ -203,19 +208,21 @@ final class JsonbUpdates {
   }
 
   private static Jsonb concatenateValues(Jsonb left, Jsonb right) {
-    if (left.getKind() == Kind.OBJECT && right.getKind() == Kind.OBJECT) {
-      Map<String, Jsonb> members = left.copyMembers();
-      members.putAll(right.copyMembers());
-      return Jsonb.createObject(members);
+    try (WorkingMemory memory = new WorkingMemory()) {
+      if (left.getKind() == Kind.OBJECT && right.getKind() == Kind.OBJECT) {
+        Map<String, Jsonb> members = left.copyMembers(memory);
+        members.putAll(right.copyMembers(memory));
+        return Jsonb.createObject(members);
+      }
+      return Jsonb.createArray(
+          Stream.of(left, right)
+              .flatMap(
+                  value ->
+                      value.getKind() == Kind.ARRAY
+                          ? value.copyChildren(memory).stream()
+                          : Stream.of(requireElementDepth(value)))
+              .toList());
     }
-    return Jsonb.createArray(
-        Stream.of(left, right)
-            .flatMap(
-                value ->
-                    value.getKind() == Kind.ARRAY
-                        ? value.copyChildren().stream()
-                        : Stream.of(requireElementDepth(value)))
-            .toList());
   }
 
   private static Jsonb requireElementDepth(Jsonb element) {
@@ -227,16 +234,18 @@ final class JsonbUpdates {
 
   private static Jsonb deleteKeys(Jsonb document, List<?> keys) {
     checkContainer(document, "delete from");
-    if (document.getKind() == Kind.ARRAY) {
-      List<Jsonb> elements = document.copyChildren();
-      Set<?> keySet = new HashSet<>(keys);
-      elements.removeIf(
-          element -> element.getKind() == Kind.STRING && keySet.contains(element.getText()));
-      return Jsonb.createArray(elements);
+    try (WorkingMemory memory = new WorkingMemory()) {
+      if (document.getKind() == Kind.ARRAY) {
+        List<Jsonb> elements = document.copyChildren(memory);
+        Set<?> keySet = new HashSet<>(keys);
+        elements.removeIf(
+            element -> element.getKind() == Kind.STRING && keySet.contains(element.getText()));
+        return Jsonb.createArray(elements);
+      }
+      Map<String, Jsonb> members = document.copyMembers(memory);
+      keys.forEach(members::remove);
+      return Jsonb.createObject(members);
     }
-    Map<String, Jsonb> members = document.copyMembers();
-    keys.forEach(members::remove);
-    return Jsonb.createObject(members);
   }
 
   private static Jsonb deleteElement(Jsonb document, long index) {
@@ -245,22 +254,32 @@ final class JsonbUpdates {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "cannot delete from object using integer index");
     }
-    return new PathUpdate(List.of(Long.toString(index)), Action.DELETE, Jsonb.NULL)
-        .updateDocument(document);
+    try (WorkingMemory memory = new WorkingMemory()) {
+      return new PathUpdate(List.of(Long.toString(index)), Action.DELETE, Jsonb.NULL, memory)
+          .updateDocument(document);
+    }
   }
 
-  private static Jsonb stripNulls(Jsonb value) {
-    return switch (value.getKind()) {
-      case ARRAY ->
-          Jsonb.createArray(value.copyChildren().stream().map(JsonbUpdates::stripNulls).toList());
-      case OBJECT -> {
-        Map<String, Jsonb> members = value.copyMembers();
-        members.values().removeIf(Jsonb.NULL::equals);
-        members.replaceAll((_, child) -> stripNulls(child));
-        yield Jsonb.createObject(members);
-      }
-      default -> value;
-    };
+  private static Jsonb stripNulls(Jsonb document) {
+    try (JsonbBuilder builder = new JsonbBuilder(0)) {
+      JsonbCursor cursor = new JsonbCursor(document);
+      do {
+        Kind kind = cursor.getValue().getKind();
+        if (cursor.isContainerEnd()) {
+          builder.finishContainer();
+        } else if (kind != Kind.NULL || !cursor.isMemberStart()) {
+          if (cursor.isMemberStart()) {
+            builder.addKey(cursor.getKey());
+          }
+          if (kind.isScalar()) {
+            builder.addScalar(kind, cursor.getValue().getText());
+          } else {
+            builder.startContainer(kind);
+          }
+        }
+      } while (cursor.advance());
+      return builder.build();
+    }
   }
 
   private static void checkContainer(Jsonb document, String operation) {

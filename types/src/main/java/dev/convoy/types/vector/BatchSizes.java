@@ -66,7 +66,23 @@ public final class BatchSizes {
     return byteCount;
   }
 
+  /** Returns an upper bound of the bytes that the boxing of one row copies: strings and jsonb. */
+  public static long measureBoxingBytes(Batch batch) {
+    long byteCount = 0;
+    for (int column = 0; column < batch.getColumnCount(); column++) {
+      Vector vector = batch.getVector(column);
+      PhysicalType type = vector.getType().getPhysicalType();
+      if (type == PhysicalType.TEXT || type == PhysicalType.BINARY) {
+        byteCount += measureWidestValue(vector, batch.getRowCount());
+      }
+    }
+    return byteCount;
+  }
+
   private static long measureWidestValue(Vector vector, int rowCount) {
+    if (vector instanceof ConstantVector constant && rowCount > 0) {
+      return measureRows(constant, 0, 1);
+    }
     if (vector instanceof DictionaryVector encoded
         && encoded.getDictionary().getRowCount() < rowCount) {
       return measureWidestValue(encoded.getDictionary(), encoded.getDictionary().getRowCount());
