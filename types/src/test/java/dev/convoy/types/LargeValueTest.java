@@ -81,6 +81,12 @@ final class LargeValueTest {
   }
 
   @Test
+  void reservesCompiledPatterns() {
+    assertOutOfMemory(() -> callFunction("~~", List.of(TEXT, TEXT), "a", ELEMENTS));
+    assertOutOfMemory(() -> callFunction("~", List.of(TEXT, TEXT), "a", "1".repeat(70_000)));
+  }
+
+  @Test
   void reservesTheBoxedCopyOfAnArgument() {
     assertOutOfMemory(() -> callFunction("md5", List.of(TEXT), "x".repeat(2 * LIMIT_BYTES)));
   }

@@ -142,6 +142,11 @@ final class Arguments {
     reservation.reserveAtLeast(3 * byteCount);
   }
 
+  /** As {@link #reserveResult}, for an object of which there is no copy. */
+  void reserveBytes(long byteCount) {
+    reservation.reserveAtLeast(byteCount);
+  }
+
   /** As {@link #reserveResult}, for an array of {@code count} short strings. */
   void reserveElements(long count) {
     reserveResult(24 * count);

@@ -99,7 +99,7 @@ final class ByteaFunctions {
                   call.getCompiled(
                               new String(call.getBytes(1), ISO_8859_1),
                               LikePattern.class,
-                              LikePattern::new)
+                              pattern -> PatternFunctions.compileLike(call, pattern))
                           .matches(new String(call.getBytes(0), ISO_8859_1))
                       == symbol.equals("~~"))
           .markFailing();

@@ -18,6 +18,7 @@ import dev.convoy.types.regex.RegexMatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -47,7 +48,7 @@ final class PatternFunctions {
                           call,
                           isAll,
                           pattern ->
-                              new LikePattern(foldCase((String) pattern, ignoresCase))
+                              compileLike(call, foldCase((String) pattern, ignoresCase))
                                   .matches(foldCase(call.getText(0), ignoresCase))))
               .acceptNulls()
               .markFailing();
@@ -59,14 +60,20 @@ final class PatternFunctions {
             "like_escape",
             TEXT,
             List.of(TEXT, TEXT),
-            call -> normalizeEscapes(call.getText(0), call.getText(1)))
+            call -> {
+              call.reserveResult(call.getText(0).length());
+              return normalizeEscapes(call.getText(0), call.getText(1));
+            })
         .markFailing();
     table
         .define(
             "similar_to_escape",
             TEXT,
             List.of(TEXT, TEXT),
-            call -> translateSimilar(normalizeEscapes(call.getText(0), call.getText(1, "\\"))))
+            call -> {
+              call.reserveResult(2L * call.getText(0).length());
+              return translateSimilar(normalizeEscapes(call.getText(0), call.getText(1, "\\")));
+            })
         .requireOnly(1)
         .markFailing();
     table
@@ -131,7 +138,7 @@ final class PatternFunctions {
                 call.getCompiled(
                             foldCase(call.getText(1), ignoresCase),
                             LikePattern.class,
-                            LikePattern::new)
+                            pattern -> compileLike(call, pattern))
                         .matches(foldCase(call.getText(0), ignoresCase))
                     != isNegated)
         .markFailingUnless(PatternFunctions::hasValidLikePattern)
@@ -185,9 +192,19 @@ final class PatternFunctions {
     return ignoresCase ? StringFunctions.toLowerCase(text) : text;
   }
 
+  static LikePattern compileLike(Arguments call, String pattern) {
+    call.reserveBytes((long) LikePattern.HEAP_BYTES_PER_BYTE * pattern.length());
+    return new LikePattern(pattern);
+  }
+
   private static Regex compileRegex(Arguments call, String flags) {
     return call.getCompiled(
-        List.of(call.getText(1), flags), Regex.class, key -> new Regex(key.get(0), key.get(1)));
+        List.of(call.getText(1), flags),
+        Regex.class,
+        key -> {
+          call.reserveElements(key.get(0).length());
+          return new Regex(key.get(0), key.get(1));
+        });
   }
 
   private static boolean hasMatch(Arguments call, String flags) {
@@ -296,7 +313,9 @@ final class PatternFunctions {
     }
     StringBuilder result = new StringBuilder();
     boolean isEscaped = false;
-    for (int codePoint : pattern.codePoints().toArray()) {
+    for (PrimitiveIterator.OfInt codePoints = pattern.codePoints().iterator();
+        codePoints.hasNext(); ) {
+      int codePoint = codePoints.nextInt();
       boolean isEscape = !isEscaped && escape.indexOf(codePoint) == 0;
       if (isEscape || (codePoint == '\\' && !isEscaped)) {
         result.append('\\');

@@ -7,10 +7,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.ValueMemory;
 import java.util.stream.IntStream;
 
 /** A LIKE pattern with backslash as its escape character, matched on UTF-8 bytes. */
 public final class LikePattern {
+  /** The heap that the compilation needs for each byte of a pattern. */
+  public static final int HEAP_BYTES_PER_BYTE = 12;
+
   private static final int ANY_CHARACTER = 256;
   private static final int ANY_SEQUENCE = 257;
 
@@ -27,6 +31,7 @@ public final class LikePattern {
 
   public LikePattern(String pattern) {
     byte[] bytes = pattern.getBytes(UTF_8);
+    ValueMemory.checkAllocation((long) HEAP_BYTES_PER_BYTE * bytes.length);
     IntStream.Builder builder = IntStream.builder();
     for (int i = 0; i < bytes.length; i++) {
       builder.add(
