@@ -42,6 +42,25 @@ final class AssumedRoleTest {
   }
 
   @Test
+  void ignoresADefaultRoleThatTheLoginRoleCannotSet() throws SQLException {
+    owner.execute("CREATE USER assumed_login; ALTER ROLE assumed_login SET role = assumed_reader");
+    try {
+      try (SqlClient client = TestCluster.getShared().connectAs(1, "assumed_login")) {
+        assertThat(client.queryRows("SELECT current_user")).containsExactly("assumed_login");
+        client.execute("RESET ALL; RESET ROLE");
+        assertThat(client.queryRows("SELECT current_user")).containsExactly("assumed_login");
+        client.assertFails("42501", "SET ROLE assumed_reader");
+      }
+      owner.execute("GRANT assumed_reader TO assumed_login");
+      try (SqlClient client = TestCluster.getShared().connectAs(1, "assumed_login")) {
+        assertThat(client.queryRows("SELECT current_user")).containsExactly("assumed_reader");
+      }
+    } finally {
+      owner.execute("DROP ROLE assumed_login");
+    }
+  }
+
+  @Test
   void seesItselfButNoOtherSessionOfItsLoginRole() throws SQLException {
     String processId = reader.getProcessId();
 

@@ -9,6 +9,7 @@ import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.security.Credentials;
 import dev.convoy.server.security.ScramExchange;
 import dev.convoy.server.security.Securable;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.system.UnimplementedNames;
@@ -19,8 +20,11 @@ import java.net.ProtocolException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,7 +146,12 @@ final class ClientConnection {
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for " + Securable.DATABASE + ": the role lacks the privilege CONNECT");
     }
-    Settings settings = parameters.createSettings(catalog.getAssignedSettings(role), role);
+    List<SqlException> warnings = new ArrayList<>();
+    Settings settings =
+        parameters.createSettings(
+            catalog.getAssignedSettings(role),
+            role,
+            defaults -> removeInvalidRole(catalog, role, defaults, warnings));
     limits.acquireSession(role.isSuperuser());
     SessionActivity activity =
         node.sessions()
@@ -155,12 +164,38 @@ final class ClientConnection {
       checkConnectionLimit(role);
       startup.complete(true);
       writer.writeAuthentication(AUTHENTICATION_OK, "");
+      warnings.forEach(
+          warning -> writer.writeNotice("WARNING", warning.getState(), warning.getMessage()));
       writer.writeParameterStatus("is_superuser", role.isSuperuser() ? "on" : "off");
       writer.writeParameterStatus("session_authorization", role.name());
       processor.processMessages(terminator);
     } finally {
       limits.releaseSession();
     }
+  }
+
+  /**
+   * As in PostgreSQL, a stored default for {@code role} that {@code loginRole} cannot set gives a
+   * warning, and yields to the default of the database, or else to none.
+   */
+  private static Settings removeInvalidRole(
+      AccessCatalog catalog, Role loginRole, Settings defaults, List<SqlException> warnings) {
+    String none = Setting.ROLE.getDefaultValue();
+    String databaseDefault =
+        catalog.getDefaultSettings().getOrDefault(Setting.ROLE.getParameterName(), none);
+    for (String name :
+        Stream.of(defaults.getValue(Setting.ROLE), databaseDefault).distinct().toList()) {
+      Settings candidate = defaults.withValue(Setting.ROLE, name);
+      try {
+        if (candidate.findRoleName().isPresent()) {
+          var _ = catalog.getCurrentRole(loginRole, candidate);
+        }
+        return candidate;
+      } catch (SqlException refusal) {
+        warnings.add(refusal);
+      }
+    }
+    return defaults.withValue(Setting.ROLE, none);
   }
 
   /**

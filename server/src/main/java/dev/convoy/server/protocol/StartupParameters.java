@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -50,9 +51,9 @@ record StartupParameters(Map<String, String> values) {
 
   /**
    * Returns {@code assigned}, overridden within its limits by the role's own settings and then by
-   * the client's.
+   * the client's. {@code defaultsFilter} gets the settings before the client's are applied.
    */
-  Settings createSettings(Settings assigned, Role role) {
+  Settings createSettings(Settings assigned, Role role, UnaryOperator<Settings> defaultsFilter) {
     Settings settings = assigned;
     for (Map.Entry<String, String> own : role.mergeOwnSettings().entrySet()) {
       if (Settings.isCustomName(own.getKey())) {
@@ -64,7 +65,7 @@ record StartupParameters(Map<String, String> values) {
         settings = settings.withValue(setting, own.getValue());
       }
     }
-    settings = settings.withTimeZoneAsDefault();
+    settings = defaultsFilter.apply(settings).withTimeZoneAsDefault();
     Map<String, String> overrides = new LinkedHashMap<>();
     String options = values.getOrDefault("options", "").strip();
     Matcher matcher = COMMAND_LINE_OPTION.matcher(options);
