@@ -418,6 +418,19 @@ class SubscriptionTest {
   }
 
   @Test
+  void refreshesDirectlyAfterTheSourceHasSwappedTables() throws SQLException {
+    source.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (0)");
+    createSubscription("TABLE t");
+    for (int number = 1; number <= 2; number++) {
+      source.execute(
+          "CREATE TABLE next (id int); INSERT INTO next VALUES (%d); ALTER TABLE t RENAME TO old_%1$d; ALTER TABLE next RENAME TO t"
+              .formatted(number));
+      alterSubscription("REFRESH PUBLICATION");
+      assertChangeArrives("INSERT INTO t VALUES (9)", "TABLE t", "TABLE old_" + number);
+    }
+  }
+
+  @Test
   void stopsAtGapOrUnsupportedValue() throws Exception {
     source.execute("CREATE TABLE t (id int PRIMARY KEY, amount numeric)");
     createSubscription();

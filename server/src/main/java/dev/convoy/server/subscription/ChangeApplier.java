@@ -12,6 +12,8 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.HeapShare;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -110,11 +112,7 @@ final class ChangeApplier {
   }
 
   void addChange(SourceMessage.RowChange change, int byteCount, SourceMessage.Begin transaction) {
-    if (describedOid != 0) {
-      schema.requireSameTable(change.oid(), describedOid);
-      describedOid = 0;
-    }
-    Layout layout = findLayout(change.oid(), transaction).orElse(null);
+    Layout layout = startChange(change.oid(), transaction).orElse(null);
     if (layout == null) {
       return;
     }
@@ -152,6 +150,29 @@ final class ChangeApplier {
     if (bufferedBytes > MAX_BUFFERED_BYTES) {
       writeChanges();
     }
+  }
+
+  /** Raises 54000, unless the subscription ignores the changes of the table. */
+  void refuseChange(
+      SourceMessage.OversizedChange change, int byteCount, SourceMessage.Begin transaction) {
+    Optional<Layout> layout = startChange(change.oid(), transaction);
+    if (layout.isPresent()) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "row is too big for table \"%s\": its change has %d bytes of text, and this node decodes at most %d for a row"
+              .formatted(
+                  definitions.getTable(layout.get().relationId()).name(),
+                  byteCount,
+                  ChangeStream.MAX_ROW_TEXT_BYTES));
+    }
+  }
+
+  private Optional<Layout> startChange(long oid, SourceMessage.Begin transaction) {
+    if (describedOid != 0) {
+      schema.requireSameTable(oid, describedOid);
+      describedOid = 0;
+    }
+    return findLayout(oid, transaction);
   }
 
   private void addNames(Layout layout, @Nullable Tuple row) {

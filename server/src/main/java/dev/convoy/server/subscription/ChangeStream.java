@@ -26,6 +26,9 @@ import org.postgresql.replication.PGReplicationStream;
  * busy. Its queue is bounded in bytes.
  */
 final class ChangeStream implements AutoCloseable {
+  /** The driver, the tuple and the parser each hold a copy of the text of a row. */
+  static final long MAX_ROW_TEXT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
@@ -172,7 +175,7 @@ final class ChangeStream implements AutoCloseable {
       for (ByteBuffer input; chunkBytes < CHUNK_BYTES && (input = readPending()) != null; ) {
         int byteCount = input.remaining();
         chunkBytes += byteCount;
-        SourceMessage message = SourceMessage.readFrom(input);
+        SourceMessage message = SourceMessage.readFrom(input, MAX_ROW_TEXT_BYTES);
         isInTransaction = !(message instanceof SourceMessage.Commit);
         if (message instanceof SourceMessage.Commit commit) {
           queuedLsn = commit.endLsn();

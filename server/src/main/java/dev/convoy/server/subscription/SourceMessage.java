@@ -42,10 +42,13 @@ sealed interface SourceMessage {
   record RowChange(long oid, @Nullable Tuple oldRow, @Nullable Tuple newRow)
       implements SourceMessage {}
 
+  /** A change with a row that is too large to decode. */
+  record OversizedChange(long oid) implements SourceMessage {}
+
   record Truncate(List<Long> oids) implements SourceMessage {}
 
   /** Returns null for a description of a type or an origin. */
-  static @Nullable SourceMessage readFrom(ByteBuffer input) {
+  static @Nullable SourceMessage readFrom(ByteBuffer input, long maxRowBytes) {
     byte kind = input.get();
     return switch (kind) {
       case 'B' ->
@@ -58,7 +61,7 @@ sealed interface SourceMessage {
         yield new Commit(input.getLong());
       }
       case 'R' -> readRelation(input);
-      case 'I', 'U', 'D' -> readRowChange(kind, input);
+      case 'I', 'U', 'D' -> readRowChange(kind, input, maxRowBytes);
       case 'T' -> {
         int relationCount = input.getInt();
         input.get();
@@ -69,15 +72,21 @@ sealed interface SourceMessage {
     };
   }
 
-  private static RowChange readRowChange(byte kind, ByteBuffer input) {
+  private static SourceMessage readRowChange(byte kind, ByteBuffer input, long maxRowBytes) {
     long oid = readOid(input);
     boolean isNew = input.get() == 'N';
-    Tuple first = Tuple.readFrom(input);
+    Tuple first = Tuple.readFrom(input, maxRowBytes);
+    if (first == null) {
+      return new OversizedChange(oid);
+    }
     if (isNew) {
       return new RowChange(oid, kind == 'U' ? first : null, first);
     }
-    return new RowChange(
-        oid, first, kind == 'U' && input.get() == 'N' ? Tuple.readFrom(input) : null);
+    if (kind != 'U' || input.get() != 'N') {
+      return new RowChange(oid, first, null);
+    }
+    Tuple second = Tuple.readFrom(input, maxRowBytes);
+    return second == null ? new OversizedChange(oid) : new RowChange(oid, first, second);
   }
 
   private static Relation readRelation(ByteBuffer input) {

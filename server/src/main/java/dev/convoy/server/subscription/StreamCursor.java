@@ -104,6 +104,8 @@ final class StreamCursor {
             waitCheck.run();
           }
         }
+        case SourceMessage.OversizedChange change ->
+            applier.refuseChange(change, next.byteCount(), requireNonNull(transaction));
         case SourceMessage.Truncate truncate ->
             applier.truncateTables(truncate.oids(), requireNonNull(transaction));
         case SourceMessage.Commit commit -> {

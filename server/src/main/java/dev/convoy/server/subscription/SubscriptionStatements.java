@@ -14,9 +14,11 @@ import dev.convoy.parser.syntax.SubscriptionStatement;
 import dev.convoy.server.activity.SubscriptionMonitor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -166,6 +168,7 @@ public record SubscriptionStatements(
       ReplicationSlot slot = new ReplicationSlot(connection, source);
       if (!copiesAll) {
         slot.requireChangesFrom(0);
+        waitForReusedNames(previous, connection, source.publicationNames());
       }
       // The stream cannot name a publication that is younger than its position.
       boolean restarts =
@@ -186,6 +189,29 @@ public record SubscriptionStatements(
       } else {
         commit.run();
       }
+    }
+  }
+
+  /**
+   * If the source has given the name of a subscribed table to another one, waits until the
+   * subscriber has renamed the local table.
+   */
+  private void waitForReusedNames(
+      Subscription subscription, SourceConnection connection, List<String> publicationNames) {
+    if (!subscription.isRunnable()) {
+      return;
+    }
+    Map<Long, PublishedTable> added =
+        new TreeMap<>(new SourceCatalog(connection, publicationNames).readCurrentTables());
+    Set<String> retainedLabels = new HashSet<>();
+    for (SubscribedTable table : subscription.listTables(session.readCatalog()).values()) {
+      if (added.remove(table.source().oid()) != null) {
+        retainedLabels.add(table.source().getLabel());
+      }
+    }
+    if (added.values().stream().map(PublishedTable::getLabel).anyMatch(retainedLabels::contains)) {
+      new LsnWaiter(cluster, monitor, session)
+          .waitForLsn(subscription.name(), connection.requestLogFlush());
     }
   }
 

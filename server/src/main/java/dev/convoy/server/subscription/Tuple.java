@@ -21,13 +21,19 @@ final class Tuple {
     this.values = values;
   }
 
-  /** Decodes the TupleData of pgoutput. */
-  static Tuple readFrom(ByteBuffer input) {
+  /** Decodes the TupleData of pgoutput. Returns null if its texts exceed {@code maxByteCount}. */
+  static @Nullable Tuple readFrom(ByteBuffer input, long maxByteCount) {
+    long byteCount = 0;
     byte[] @Nullable [] values = new byte[input.getShort()][];
     for (int index = 0; index < values.length; index++) {
       byte kind = input.get();
       if (kind == 't') {
-        byte[] value = new byte[input.getInt()];
+        int length = input.getInt();
+        byteCount += length;
+        if (byteCount > maxByteCount) {
+          return null;
+        }
+        byte[] value = new byte[length];
         input.get(value);
         values[index] = value;
       } else if (kind == 'u') {
