@@ -258,22 +258,34 @@ final class ImportedMeaningTest {
                 + """
                 CREATE DOMAIN kept.label AS text;
                 CREATE DOMAIN kept.code AS text COLLATE pg_catalog."C";
+                CREATE DOMAIN kept.port AS kept.code;
                 CREATE FUNCTION kept.fold(value text) RETURNS text LANGUAGE sql RETURN upper(value);
                 CREATE TABLE kept.towns (
-                    id integer,
+                    details jsonb,
                     title character varying(9),
                     aliases text[],
                     label kept.label,
                     code kept.code,
+                    port kept.port,
                     plain text COLLATE pg_catalog."C"
                 );
-                INSERT INTO kept.towns VALUES (1, 'ä', '{ä}', 'ä', 'ä', 'ä');
+                INSERT INTO kept.towns VALUES ('["ä"]', 'ä', '{ä}', 'ä', 'ä', 'ä', 'ä');
+                CREATE VIEW kept.paths AS
+                 WITH RECURSIVE tree(depth, path, folded) AS (
+                   SELECT 0, 'ö'::text, NULL::text
+                   UNION ALL
+                   SELECT tree.depth + 1, tree.path || towns.title::text, upper(tree.path) FROM tree, kept.towns WHERE tree.depth < 2)
+                 SELECT tree.depth, tree.folded FROM tree;
                 """)
         .getCheckedOutput();
     assertThat(
             client.queryValue(
-                "SELECT concat(upper(title), upper(aliases[1]), upper(label), kept.fold(title), upper(code), upper(plain)) FROM kept.towns"))
-        .isEqualTo("ÄÄÄÄää");
+                "SELECT concat(upper(title), upper(aliases[1]), upper(label), kept.fold(title), upper(code), upper(port), upper(plain)) FROM kept.towns"))
+        .isEqualTo("ÄÄÄÄäää");
+    assertThat(client.queryRows("SELECT folded FROM kept.paths WHERE depth > 0 ORDER BY depth")).containsExactly("Ö", "ÖÄ");
+    KnownIssues.expectFailure(
+        "custody-2",
+        () -> assertThat(client.queryValue("SELECT upper(details ->> 0) FROM kept.towns")).isEqualTo("Ä"));
     KnownIssues.expectFailure(
         "archive-1",
         () ->

@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
@@ -39,6 +40,9 @@ final class RecursiveTable {
   private Query.@Nullable SetOperation openUnion;
 
   private @Nullable SelfReference reference;
+
+  /** The column types of the work table, once the recursive term has added a collation. */
+  private @Nullable List<SqlType> collatedTypes;
 
   private record SelfReference(Relation initial, WorkTableScan scan, Block block) {}
 
@@ -81,7 +85,7 @@ final class RecursiveTable {
                 index ->
                     context.ids.createColumn(
                         initial.names().get(index),
-                        TypeCoercion.removeModifiers(
+                        collatedTypes != null ? collatedTypes.get(index) : TypeCoercion.removeModifiers(
                             context.resolveUnknown(initial.values().get(index)).type())))
             .toList();
     WorkTableScan scan = new WorkTableScan(context.ids.allocateId(), columns);
@@ -99,10 +103,26 @@ final class RecursiveTable {
       }
       operands.add(QueryBinder.bindQuery(operandScope, operand));
     }
+    while (reference != null && tryAddCollations(operation, reference)) {
+      reference = null;
+      operands.removeLast();
+      operands.add(QueryBinder.bindQuery(operandScope, operation.operands().getLast()));
+    }
     openUnion = null;
     return reference == null
         ? SetOperationBinder.combineOperands(context, operation, operands)
         : createUnion(operation, reference, operands.getLast());
+  }
+
+  /**
+   * Gives the work table the collations of the recursive term, and returns whether that term must
+   * be bound again. A literal has C, also beside columns that have their source's default.
+   */
+  private boolean tryAddCollations(Query.SetOperation operation, SelfReference self) {
+    List<SqlType> commonTypes = SetOperationBinder.getCommonTypes(context, operation, List.of(self.initial(), operands.getLast()));
+    List<SqlType> types = self.scan().columns().stream().map(Column::type).toList();
+    collatedTypes = Streams.zip(types.stream(), commonTypes.stream(), SqlType::inheritCollation).toList();
+    return !collatedTypes.equals(types);
   }
 
   private Relation createUnion(Query.SetOperation operation, SelfReference self, Relation step) {

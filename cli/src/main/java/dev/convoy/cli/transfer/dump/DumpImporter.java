@@ -240,7 +240,7 @@ public final class DumpImporter {
         && tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
       System.out.println(
           collation.isUnicode()
-              ? "The text columns have the collation \"C.utf8\". Literals and the checks of domains have \"C\", whose letters are ASCII: write upper('ä' COLLATE \"C.utf8\")."
+              ? "The text columns have the collation \"C.utf8\". Literals, text from json, jsonb and enums, and the checks of domains have \"C\", whose letters are ASCII: write upper('ä' COLLATE \"C.utf8\")."
               : "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was. To have that checked, use pg_dump --create.");
     }
     return !report.printWriteDifferences();

@@ -38,6 +38,7 @@ final class DumpedObjects {
       DumpSyntax.compilePattern(
           "CREATE CAST \\(.*? AS " + DumpSyntax.QUALIFIED_NAME + ".*?\\) WITH FUNCTION .*");
   private static final Pattern LANGUAGE = Pattern.compile("\\sLANGUAGE ");
+  private static final Pattern BASE_TYPE = DumpSyntax.compilePattern(DumpSyntax.QUALIFIED_NAME);
   private static final String PROBE_NAME = "convoy_import_probe";
 
   private record Definition(String kind, String schema, String name, String restSql) {
@@ -305,14 +306,17 @@ final class DumpedObjects {
         .map(Definition::restSql);
   }
 
-  /** Returns whether {@code type} is a domain with a COLLATE clause, or an array of one. */
+  /** Returns whether {@code type} is, or is based on, a domain with a COLLATE clause. */
   boolean isCollatedDomain(String type) {
     String prefix = "CREATE DOMAIN " + type.replace("[]", "") + " AS ";
     return definitionsBySql.keySet().stream()
+        .filter(sql -> sql.startsWith(prefix))
+        .flatMap(sql -> sql.substring(prefix.length()).lines().limit(1))
         .anyMatch(
-            sql ->
-                sql.startsWith(prefix)
-                    && sql.lines().limit(1).anyMatch(line -> line.contains(" COLLATE ")));
+            line -> {
+              Matcher base = BASE_TYPE.matcher(line);
+              return line.contains(" COLLATE ") || (base.lookingAt() && !base.group().equals(type) && isCollatedDomain(base.group()));
+            });
   }
 
   void printOmissions() {
