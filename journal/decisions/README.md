@@ -73,6 +73,7 @@
 ## Recovery
 
 - [An explicit cluster id for directories that have none](recovery/cluster_id_assignment.md)
+- [The last commit in shared memory](recovery/commits_in_shared_memory.md)
 - [A surviving log whose other voters have left](recovery/departed_voters_after_a_loss.md)
 - [Disk errors](recovery/disk_errors.md)
 - [A copy of the evidence in shared memory](recovery/evidence_in_shared_memory.md)
@@ -117,6 +118,7 @@
 - [Table privileges and role limits](catalog/privileges.md)
 - [Where a call of a sequence function is checked](catalog/privileges_of_sequence_calls.md)
 - [References of stored definitions by id](catalog/references_by_id.md)
+- [The columns of a function that returns a table's rows](catalog/result_tables.md)
 - [Row policies, custom settings and column privileges](catalog/row_policies_and_column_privileges.md)
 - [Schemas, and views that are bound by id](catalog/schemas_and_views_by_id.md)
 - [The complete effect of a statement](catalog/statement_effects.md)
@@ -151,6 +153,7 @@
 ## Transfer
 
 - [Backup repositories](transfer/backup_repositories.md)
+- [How a backup names the function of a call](transfer/calls_by_signature.md)
 - [CSV import: delimiters and types](transfer/csv_import.md)
 - [An import keeps PostgreSQL's answers, or is refused](transfer/import_keeps_answers.md)
 - [Parallel backup](transfer/parallel_backup.md)

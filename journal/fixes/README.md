@@ -61,7 +61,7 @@
 - [optimizer-2: a reused plan took `current_user` from a custom setting](optimizer/reused_plan_replaced_role_optimizer-2.md)
 - [apps-2, apps-6: conjuncts above a view's filter with a scalar subquery](optimizer/scalar_filter_above_view_item_apps-2.md)
 - [optimizer-9: a correlated subquery read a sequence once for each outer row](optimizer/sequence_read_for_each_row_optimizer-9.md)
-- [tally-3: a worker of 0.3.0 does not know the check of a set](optimizer/set_check_on_older_worker_tally-3.md)
+- [tally-3: a worker of 0.3.0 did not know the check of a set](optimizer/set_check_on_older_worker_tally-3.md)
 - [optimizer-6: `setval` was called for a row whose condition had failed](optimizer/setval_for_failed_row_optimizer-6.md)
 - [binder-11: XX000 from a WITH query inside a subquery with several forms](optimizer/spool_shared_by_forms_binder-11.md)
 - [optimizer-5: a reader's subquery was merged into that of a policy](optimizer/subquery_merged_below_barrier_optimizer-5.md)
@@ -147,7 +147,7 @@
 - [`CREATE INDEX` failed beside `TRUNCATE`, although the index was stored](transactions/create_index_beside_truncate_network-2.md)
 - [history-9: `CREATE INDEX` fails, and the index is stored](transactions/create_index_outcome_history-9.md)
 - [A deadlock across a failed link lasted 60 s](transactions/deadlock_across_failed_link_leads-15.md)
-- [closing-1: waiters for one table delay the detection of a deadlock on others](transactions/deadlock_behind_other_waiters_closing-1.md)
+- [closing-1: waiters for one table delayed the detection of a deadlock on others](transactions/deadlock_behind_other_waiters_closing-1.md)
 - [A deadlock through a row reservation was not detected](transactions/deadlock_through_reservation_history-10.md)
 - [A swap that a DELETE had prepared lost a concurrent write](transactions/delete_before_swap_swaps-leads.md)
 - [history-11: DROP INDEX made an update of a transaction's own rows fail](transactions/dropped_index_conflict_history-11.md)
@@ -354,6 +354,7 @@
 - [runbook-15: a view's equal subqueries were printed differently](catalog/equal_subqueries_printed_differently_runbook-15.md)
 - [catalog-2: a function of another schema caused 40001](catalog/function_of_other_schema_catalog-2.md)
 - [Plans and errors showed values that a role could not select](catalog/hidden_values_clients-9.md)
+- [upkeep-1: a function stored ids before the finalization](catalog/id_before_finalization_upkeep-1.md)
 - [access-12: a role with `INSERT` on some columns could not use an identity column](catalog/identity_with_column_privileges_access-12.md)
 - [access-7: any role could drop an index of another session's temporary table](catalog/index_of_foreign_temporary_table_access-7.md)
 - [SQLAlchemy could not reflect a table with an index](catalog/index_reflection_connectors-5.md)
@@ -390,14 +391,16 @@
 - [tally-1: concurrent reservations made a cyclic sequence repeat its values early](catalog/reservations_wrapped_a_cycle_tally-1.md)
 - [rename-2: a function took the columns of a later table with the name of its result table](catalog/result_table_name_reused_rename-2.md)
 - [design-17: a rewrite failed on a NOT VALID check of another column's domain](catalog/rewrite_checks_not_valid_domain_design-17.md)
-- [rename-6: a rollback undoes `setval` in three cases where PostgreSQL keeps it](catalog/rollback_undoes_setval_rename-6.md)
+- [rename-6: a rollback undid `setval` in three cases where PostgreSQL keeps it](catalog/rollback_undoes_setval_rename-6.md)
 - [stress-6: Renaming a schema with thousands of tables stopped the cluster](catalog/schema_rename_policy_check_stress-6.md)
 - [conduit-7: a function's body resolved names in other schemas than in PostgreSQL](catalog/search_path_of_function_conduit-7.md)
 - [access-11: `nextval` and `setval` needed no `USAGE` on the schema](catalog/sequence_without_schema_usage_access-11.md)
 - [conduit-3: a function that returns `SETOF` a table mislabeled its columns after a migration](catalog/set_of_migrated_table_conduit-3.md)
 - [journey-1: `setval` after an `ALTER SEQUENCE` that changed no option survived the rollback](catalog/setval_after_idempotent_alter_journey-1.md)
 - [catalog-3: a rollback undid `setval` after `OWNED BY`](catalog/setval_after_owned_by_catalog-3.md)
-- [closing-3: one `setval` among the rows that call `nextval` runs out of order](catalog/setval_between_calls_of_nextval_closing-3.md)
+- [closing-3: one `setval` among the rows that call `nextval` ran out of order](catalog/setval_between_calls_of_nextval_closing-3.md)
+- [sequences-3: the `setval` of a subquery runs out of order](catalog/setval_in_subquery_out_of_order_sequences-3.md)
+- [sequences-1: a subquery called `setval` for rows that did not evaluate it](catalog/setval_in_unevaluated_subquery_sequences-1.md)
 - [tally-2: `setval` of a `nextval` was refused for a single row](catalog/single_setval_of_nextval_refused_tally-2.md)
 - [runbook-12: `public.t.*` in a view was printed as `t.*`](catalog/star_lost_its_schema_runbook-12.md)
 - [conduit-2: a stored call truncated its argument to a `varchar(n)` domain](catalog/stored_call_truncated_argument_conduit-2.md)
@@ -406,7 +409,7 @@
 - [access-9: after `SET ROLE`, a session still changed subscriptions](catalog/subscription_statement_as_login_role_access-9.md)
 - [A user's table replaced a catalog view](catalog/table_hides_catalog_view_leads-14.md)
 - [DROP INDEX for a temporary table dropped a permanent index](catalog/temporary_index_names_orm-6.md)
-- [rename-7: a new role inherits a dropped role's privilege on a temporary table](catalog/temporary_privilege_of_dropped_role_rename-7.md)
+- [rename-7: a new role inherited a dropped role's privilege on a temporary table](catalog/temporary_privilege_of_dropped_role_rename-7.md)
 - [access-15: after `SET ROLE`, a role read another role's temporary table](catalog/temporary_table_without_owner_access-15.md)
 - [reports-1: after a text column became an enum, its checks and indexes did not follow RENAME VALUE](catalog/text_to_enum_keeps_literals_reports-1.md)
 - [design-15: ALTER COLUMN TYPE read the literals of defaults and checks as values of the new type](catalog/type_change_reads_literals_again_design-15.md)
@@ -414,10 +417,10 @@
 - [conduit-1: the type in a column definition list did not follow a rename](catalog/type_in_column_definition_list_conduit-1.md)
 - [acks-4: a former leader took a password that was never committed](catalog/uncommitted_password_acks-4.md)
 - [backups-12: after an upgrade, a view over a user's table named pg_locks read the catalog relation](catalog/upgraded_view_reads_catalog_backups-12.md)
-- [closing-4: a new view over a function reads the columns by their former names](catalog/view_after_swapped_columns_closing-4.md)
+- [closing-4: a new view over a function read the columns by their former names](catalog/view_after_swapped_columns_closing-4.md)
 - [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
 - [Schema changes altered or broke existing views](catalog/view_meaning_transactions-8.md)
-- [rename-1: a view over a function that returns `SETOF` a table broke after `RENAME COLUMN`](catalog/view_over_table_function_rename-1.md)
+- [rename-1: a view over a function that returns `SETOF` a table broke after a change of its columns](catalog/view_over_table_function_rename-1.md)
 - [access-14: a view read a sequence with the privileges of its reader](catalog/view_read_sequence_as_reader_access-14.md)
 - [N14: an upgrade from 0.2.0 changed the answers of stored views](catalog/view_types_after_upgrade_N14.md)
 - [An upgrade broke views with `*` on a system table](catalog/views_of_system_tables_operator-15.md)
@@ -444,10 +447,11 @@
 - [leads-8: `json_agg(DISTINCT row)` kept equal rows, and `time[]` had a time for infinity](sql/distinct_json_rows_leads-8.md)
 - [values-5: `jsonb_agg(DISTINCT t)` sorted `timestamptz` values by their text](sql/distinct_json_times_values-5.md)
 - [suites-3: a subquery did not match the same one in GROUP BY](sql/equal_subqueries_in_group_by_suites-3.md)
-- [tally-6: an equivalent search path moves a prepared literal, and a function cannot be replaced](sql/equivalent_search_path_tally-6.md)
+- [tally-6: an equivalent search path moved a prepared literal, and a function could not be replaced](sql/equivalent_search_path_tally-6.md)
 - [values-6, values-10, optimizer-6, suites-4: floating-point results in another order of operations](sql/floating_point_order_values-6.md)
 - [user-9: Four differences in casts, whole rows and collations](sql/four_differences_in_casts_user-9.md)
 - [conduit-9: four small differences from PostgreSQL](sql/four_small_differences_conduit-9.md)
+- [sequences-2: a function returned the same `nextval` for all rows](sql/function_repeats_volatile_result_sequences-2.md)
 - [drivers-7: long identifiers, and the names of `regclass` values](sql/identifiers_and_regclass_names_drivers-7.md)
 - [The schema of a type, function or operator was ignored](sql/ignored_schemas_upgrades-2.md)
 - [A grouping key inside `BETWEEN` or an implicit cast was not recognized](sql/implicit_grouping_keys_connectors-leads.md)
@@ -468,6 +472,7 @@
 - [user-6: `nextval` ignored the `ORDER BY` of a subquery](sql/nextval_ignores_order_by_user-6.md)
 - [values-2, clients-13: `nullif` of a `char(n)` column fails with XX000](sql/nullif_of_char_values-2.md)
 - [values-8: The alias of a function with rows of one column was that column](sql/one_column_row_values-8.md)
+- [leads-distinct: `ORDER BY` does not match a `DISTINCT` subquery that has other qualifiers](sql/order_by_respelled_subquery_leads-distinct.md)
 - [values-3: Under `C.utf8`, `ILIKE` kept the padding of a `char(n)` pattern](sql/padded_ilike_pattern_values-3.md)
 - [design-14: a parameter of a domain type was not checked](sql/parameter_of_domain_not_checked_design-14.md)
 - [Five silent differences of the parser and binder](sql/parser_differences_plain-6.md)
@@ -484,6 +489,7 @@
 - [reports-3: DO NOTHING dropped an invalid row that repeated a unique key of its statement](sql/skipped_duplicate_not_checked_reports-3.md)
 - [reports-4: `alias.*` of a scalar function was a row](sql/star_of_scalar_function_reports-4.md)
 - [suites-1: a text search ignores `statement_timeout`](sql/text_search_suites-1.md)
+- [Three spurious outcomes in calls and casts](sql/three_leads_about_domains_and_ids.md)
 - [reports-12: Three valid statements failed](sql/three_spurious_errors_reports-12.md)
 - [values-2: A `RANGE` frame over `time` counted the days of its offset](sql/time_frame_with_days_values-2.md)
 - [values-1, leads-18, suites-5, K11: text becomes another date, time or interval](sql/time_input_values-1.md)
@@ -546,6 +552,7 @@
 ## Transfer
 
 - [A backup omitted the memberships of `convoy`](transfer/administrator_memberships_in_backups.md)
+- [connector-2: a large backlog was retried without end, and without an error](transfer/backlog_exceeds_node_memory_connector-2.md)
 - [access-3: `backup` called another role's functions as the superuser](transfer/backup_calls_overloads_access-3.md)
 - [recover-2: a stalled `backup` corrupted the backup that `--resume` had finished](transfer/backup_directory_lock_recover-2.md)
 - [operator-4: a backup that was taken during a failing index build could not be restored](transfer/backup_of_a_failing_index_operator-4.md)
@@ -560,18 +567,20 @@
 - [runbook-1: a restore bound a built-in call to a user's later overload](transfer/built_in_call_takes_overload_runbook-1.md)
 - [operator-7: U+FEFF was removed from a first value](transfer/byte_order_mark_operator-7.md)
 - [operator-3: `restore --table` reused a sequence whose cached values were restored ids](transfer/cached_values_of_a_shared_sequence_operator-3.md)
-- [N41: a restore leaves out definitions whose calls no longer bind](transfer/calls_that_no_longer_bind_N41.md)
+- [N41: a restore left out definitions whose calls no longer bind](transfer/calls_that_no_longer_bind_N41.md)
 - [wire-7: a cancelled subscription statement committed, or left its slot](transfer/cancelled_subscription_statement_wire-7.md)
 - [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
 - [subscriptions-11: a change of a column's collation was ignored](transfer/collation_change_ignored_subscriptions-11.md)
 - [subscriptions-7: a column that was replaced during a copy was committed as NULL](transfer/column_replaced_during_copy_subscriptions-7.md)
-- [decoder-1: a subscription with a partitioned table lags on a very busy source](transfer/commit_point_on_busy_source_decoder-1.md)
+- [decoder-1: a subscription with a partitioned table lagged on a very busy source](transfer/commit_point_on_busy_source_decoder-1.md)
 - [subscriptions-8: half of a transaction showed while it waited for a standby](transfer/commit_waits_for_standby_subscriptions-8.md)
 - [N11: a composite value in text_columns was outdated after ALTER TYPE](transfer/composite_text_outdated_N11.md)
+- [custody-2: text from `jsonb` and enums of a `C.utf8` dump has the collation `C`](transfer/computed_text_of_a_unicode_dump_custody-2.md)
 - [`import` ran out of a node's memory on a dump with conflict clauses](transfer/conflict_dump_memory_repairs-4.md)
 - [operator-1: a restore that was continued after an accepted loss lacked rows](transfer/continued_restore_after_loss_operator-1.md)
 - [operator-2: a continued restore mixed two backups with one number](transfer/continued_restore_of_another_backup_operator-2.md)
+- [upkeep-leads: a dump with CRLF changed its literals, and a compressed one was read as CSV](transfer/converted_or_compressed_dump_upkeep-leads.md)
 - [leads-10: a copy and the source's commits waited for each other](transfer/copy_deadlocks_with_synchronous_commit_leads-10.md)
 - [stream-1: a copy omitted a column that was dropped after its snapshot](transfer/copy_omits_dropped_column_stream-1.md)
 - [subscriptions-19: a copy committed without another table's schema change](transfer/copy_skips_schema_change_subscriptions-19.md)
@@ -579,6 +588,7 @@
 - [subscriptions-20: a linguistic default collation was accepted silently](transfer/default_collation_accepted_subscriptions-20.md)
 - [N15: `import` ignored the default collation of the dumped database](transfer/default_collation_of_a_dump_N15.md)
 - [stream-5: SET DEFAULT restarted the copy of all tables](transfer/default_restarts_copy_stream-5.md)
+- [upkeep-3: `import` left out a default whose function calls `nextval`](transfer/default_with_later_object_upkeep-3.md)
 - [operator-12: a stored value that failed its domain's check failed a logical restore](transfer/domain_check_fails_restore_operator-12.md)
 - [design-12: a domain whose default returns the domain failed each restore](transfer/domain_default_cycle_design-12.md)
 - [subscriptions-13: dropping a partition or a column during a copy failed the subscription](transfer/drop_during_copy_fails_subscriptions-13.md)
@@ -658,6 +668,7 @@
 - [runbook-7: an imported policy or function with `ONLY` saw the rows of all partitions](transfer/policy_reads_only_a_parent_runbook-7.md)
 - [A dumped primary key was cut at a parenthesis in a column name](transfer/primary_key_with_parenthesis_upgrades-4.md)
 - [manifest-3: `restore --table` took a product for a `*` target](transfer/product_taken_for_star_manifest-3.md)
+- [custody-1: a recursive query failed over the columns of a `C.utf8` dump](transfer/recursion_over_collated_columns_custody-1.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
 - [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)
 - [subscriptions-2: a replaced and renamed column was NULL for good](transfer/replaced_column_is_null_subscriptions-2.md)
@@ -684,11 +695,13 @@
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
 - [runbook-8: a backup stored a position that `setval` had lowered after its snapshot](transfer/sequence_set_after_the_snapshot_runbook-8.md)
 - [manifest-2: steady calls of `setval` failed every backup](transfer/setval_fails_backups_manifest-2.md)
+- [upkeep-leads: a restored view called `setval` on another sequence](transfer/setval_in_a_restored_view_upkeep-leads.md)
 - [backups-9: a user's `setval` took the calls of a restore](transfer/setval_overload_backups-9.md)
 - [subscriptions-6: a source renamed the labels of other tables](transfer/shared_enum_label_renamed_subscriptions-6.md)
-- [runbook-16: a restored table and its former partner return the same ids](transfer/shared_sequence_after_undo_runbook-16.md)
+- [runbook-16: a restored table and its former partner returned the same ids](transfer/shared_sequence_after_undo_runbook-16.md)
 - [stream-3: with many partitions, unrelated DDL raised the lag to 6 s](transfer/slow_read_of_many_partitions_stream-3.md)
 - [`import` dropped a row of empty strings and a trailing comma, and rounded intervals](transfer/small_import_changes_upgrades-12.md)
+- [connector-1: many small tables failed a subscription with 54000](transfer/small_writes_fail_subscription_connector-1.md)
 - [stream-4: after a burst of DDL, a subscription waited for any open transaction](transfer/snapshot_after_burst_of_ddl_stream-4.md)
 - [decoder-2: a subscription stayed `streaming` although its source could not decode a transaction](transfer/source_cannot_decode_transaction_decoder-2.md)
 - [wire-12: a source in WIN1252 sorted differently](transfer/source_encoding_order_wire-12.md)
@@ -710,10 +723,11 @@
 - [conduit-4: a reader's temporary table made a subscription fail](transfer/temporary_table_replaces_enum_conduit-4.md)
 - [assumptions-8: transaction_timeout repeated a copy without end](transfer/transaction_timeout_repeats_copy_assumptions-8.md)
 - [subscriptions-1: the subscriber truncated another local table after a client's rename](transfer/truncate_of_other_local_table_subscriptions-1.md)
+- [connector-3: a copy never ended if the source reloaded a small table](transfer/truncate_repeats_copy_connector-3.md)
 - [assumptions-3: the copy had rows that the stream never changed](transfer/two_publications_stale_rows_assumptions-3.md)
 - [operator-7: unannotated Parquet strings were stored as hexadecimal text](transfer/unannotated_parquet_strings_operator-7.md)
 - [answers-2, answers-4, answers-7: three kinds of value were still rounded](transfer/unchecked_values_answers-2.md)
-- [manifest-1: an ordinary role's unfinished restore failed the superuser's logical backups](transfer/unfinished_restore_fails_backups_manifest-1.md)
+- [manifest-1: backups beside the unfinished restore of an ordinary role](transfer/unfinished_restore_fails_backups_manifest-1.md)
 - [leads-5: a schema change that the source had not flushed was adopted](transfer/unflushed_column_adopted_leads-5.md)
 - [archive-1: a dump with the default collation `C.utf8` gave wrong answers](transfer/unicode_default_of_a_dump_archive-1.md)
 - [subscriptions-18: CREATE UNIQUE INDEX on a subscribed table raised 55000](transfer/unique_index_refused_subscriptions-18.md)
@@ -723,6 +737,7 @@
 - [archive-2: an omitted overload of a built-in function cost SQL functions and their checks](transfer/unused_omitted_overload_archive-2.md)
 - [archive-5: a `NOT VALID` check of a shared domain failed a logical `restore --table`](transfer/unvalidated_domain_check_archive-5.md)
 - [backups-13: a repository restore left out the definitions that an upgrade had kept](transfer/upgraded_definitions_in_a_repository_backups-13.md)
+- [upkeep-2: `import --upsert` checked a row that it would never store](transfer/upsert_checked_unstored_row_upkeep-2.md)
 - [leads-9: `--upsert` kept the older value](transfer/upsert_order_leads-9.md)
 - [answers-1: `--upsert` refused a file without a `NOT NULL` column](transfer/upsert_required_column_answers-1.md)
 - [user-5: `import --upsert` failed for tables with further keys](transfer/upsert_with_other_keys_user-5.md)

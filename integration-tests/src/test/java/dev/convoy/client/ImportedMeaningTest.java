@@ -282,10 +282,13 @@ final class ImportedMeaningTest {
             client.queryValue(
                 "SELECT concat(upper(title), upper(aliases[1]), upper(label), kept.fold(title), upper(code), upper(port), upper(plain)) FROM kept.towns"))
         .isEqualTo("ÄÄÄÄäää");
-    assertThat(client.queryRows("SELECT folded FROM kept.paths WHERE depth > 0 ORDER BY depth")).containsExactly("Ö", "ÖÄ");
+    assertThat(client.queryRows("SELECT folded FROM kept.paths WHERE depth > 0 ORDER BY depth"))
+        .containsExactly("Ö", "ÖÄ");
     KnownIssues.expectFailure(
         "custody-2",
-        () -> assertThat(client.queryValue("SELECT upper(details ->> 0) FROM kept.towns")).isEqualTo("Ä"));
+        () ->
+            assertThat(client.queryValue("SELECT upper(details ->> 0) FROM kept.towns"))
+                .isEqualTo("Ä"));
     KnownIssues.expectFailure(
         "archive-1",
         () ->

@@ -85,8 +85,10 @@ final class RecursiveTable {
                 index ->
                     context.ids.createColumn(
                         initial.names().get(index),
-                        collatedTypes != null ? collatedTypes.get(index) : TypeCoercion.removeModifiers(
-                            context.resolveUnknown(initial.values().get(index)).type())))
+                        collatedTypes != null
+                            ? collatedTypes.get(index)
+                            : TypeCoercion.removeModifiers(
+                                context.resolveUnknown(initial.values().get(index)).type())))
             .toList();
     WorkTableScan scan = new WorkTableScan(context.ids.allocateId(), columns);
     reference = new SelfReference(initial, scan, reader.block());
@@ -119,9 +121,12 @@ final class RecursiveTable {
    * be bound again. A literal has C, also beside columns that have their source's default.
    */
   private boolean tryAddCollations(Query.SetOperation operation, SelfReference self) {
-    List<SqlType> commonTypes = SetOperationBinder.getCommonTypes(context, operation, List.of(self.initial(), operands.getLast()));
+    List<SqlType> commonTypes =
+        SetOperationBinder.getCommonTypes(
+            context, operation, List.of(self.initial(), operands.getLast()));
     List<SqlType> types = self.scan().columns().stream().map(Column::type).toList();
-    collatedTypes = Streams.zip(types.stream(), commonTypes.stream(), SqlType::inheritCollation).toList();
+    collatedTypes =
+        Streams.zip(types.stream(), commonTypes.stream(), SqlType::inheritCollation).toList();
     return !collatedTypes.equals(types);
   }
 

@@ -315,7 +315,10 @@ final class DumpedObjects {
         .anyMatch(
             line -> {
               Matcher base = BASE_TYPE.matcher(line);
-              return line.contains(" COLLATE ") || (base.lookingAt() && !base.group().equals(type) && isCollatedDomain(base.group()));
+              return line.contains(" COLLATE ")
+                  || (base.lookingAt()
+                      && !base.group().equals(type)
+                      && isCollatedDomain(base.group()));
             });
   }
 
