@@ -8,6 +8,6 @@ Found by independent test, custody-1. A regression of the import of that collati
 
 **Fix.** The work table takes the collations of the recursive term, which is then bound again, so that it also reads its own rows under them. PostgreSQL refuses this query if only the column has `C.utf8`.
 
-**Test.** `ImportedMeaningTest.keepsTheDefaultCollationOfUnicode`; seen to fail without the fix.
+**Test.** `ImportedMeaningTest.keepsTheDefaultCollationOfUnicode`; without the fixes it failed at an earlier assertion, so only the report showed this failure.
 
 **Cost.** One more binding of the recursive term for each step in which a collation spreads; not measured.
