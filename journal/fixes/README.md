@@ -519,6 +519,7 @@
 - [`FETCH` raises the error of a later row](clients/cursor_read_ahead_drivers-leads.md)
 - [Cursors over small results exhausted the heap](clients/cursor_rows_orm-11.md)
 - [Two leads: Describe resolves a schema change, and the parameter `'now'` is the wall clock](clients/describe_and_now_drivers-leads.md)
+- [connector-5: a binary row names the base type of a domain column](clients/domain_field_in_binary_row_connector-5.md)
 - [wire-14: Eight small differences from PostgreSQL](clients/eight_earlier_leads_wire-14.md)
 - [history-2, history-6, transactions-1, clients-2, drivers-3: a write commits, and then fails](clients/error_after_commit_history-2.md)
 - [history-4, transactions-11: a cursor skips rows after a failed `FETCH`](clients/failed_cursor_history-4.md)
