@@ -71,6 +71,23 @@ final class WideValueTest {
   }
 
   @Test
+  void releasesAnExpandedValueAfterEachIteration() throws SQLException {
+    try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
+      client.execute(
+          "CREATE TEMP TABLE documents AS SELECT jsonb_build_array(1, repeat('x', 4000000)) AS body");
+      assertThat(
+              client.queryValue(
+                  """
+                  WITH RECURSIVE steps(n) AS (
+                    SELECT 1 UNION ALL SELECT n + 1 FROM steps, documents,
+                      jsonb_array_elements(CASE WHEN n > 0 THEN body END) WITH ORDINALITY elements(element, ordinal)
+                    WHERE ordinal = 1 AND n < 150)
+                  SELECT count(*) FROM steps"""))
+          .isEqualTo("150");
+    }
+  }
+
+  @Test
   void dividesBatchesOfLongConcatenations() throws SQLException {
     try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
       client.execute(

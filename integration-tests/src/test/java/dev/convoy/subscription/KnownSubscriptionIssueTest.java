@@ -51,6 +51,20 @@ class KnownSubscriptionIssueTest {
     }
   }
 
+  @Test
+  void failsAtAChangeThatExceedsTheHeap() throws Exception {
+    source.execute("CREATE TABLE t (content bytea); CREATE PUBLICATION feed FOR TABLE t");
+    try (TestCluster small = new TestCluster(1, 1, "--memory", "256m");
+        SqlClient client = small.connectAs(1, "convoy")) {
+      client.execute(SourceServer.formatCreate("feed", server));
+      SourceServer.assertSameRows(source, client, "feed");
+      source.execute("INSERT INTO t VALUES (convert_to(repeat('x', 105000000), 'UTF8'))");
+      SourceServer.waitForState(client, "feed", "last_error IS NOT NULL");
+      String state = client.queryValue("SELECT state FROM convoy.subscriptions");
+      KnownIssues.expectFailure("connector-6", () -> assertThat(state).isEqualTo("failed"));
+    }
+  }
+
   /** The local lock stops the copy before its first row, and REINDEX before its end. */
   @Test
   void copiesNameOfRoleWithoutAccessToItsVersion() throws Exception {

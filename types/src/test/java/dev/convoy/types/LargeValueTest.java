@@ -88,7 +88,8 @@ final class LargeValueTest {
 
   @Test
   void reservesTheBoxedCopyOfAnArgument() {
-    assertOutOfMemory(() -> callFunction("md5", List.of(TEXT), "x".repeat(2 * LIMIT_BYTES)));
+    Vector[] arguments = {FlatVector.of(TEXT, List.of("x".repeat(2 * LIMIT_BYTES)))};
+    assertOutOfMemory(() -> evaluateRow("md5", List.of(TEXT), arguments));
   }
 
   @Test
@@ -164,9 +165,13 @@ final class LargeValueTest {
   private static Object callFunction(String name, List<SqlType> types, Object... values) {
     Vector[] arguments = new Vector[values.length];
     Arrays.setAll(arguments, index -> FlatVector.of(types.get(index), List.of(values[index])));
+    return evaluateRow(name, types, arguments);
+  }
+
+  private static Object evaluateRow(String name, List<SqlType> types, Vector[] arguments) {
     return FunctionRegistry.createKernel(
             FunctionRegistry.resolve(name, types),
-            Collections.nCopies(values.length, null),
+            Collections.nCopies(types.size(), null),
             EvaluationContext.DEFAULT)
         .evaluate(arguments, 1)
         .getValue(0);

@@ -7,8 +7,8 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Expand;
 import dev.convoy.types.Cancellation;
-import dev.convoy.types.GrowingReservation;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.WorkingMemory;
 import dev.convoy.types.function.SetFunctions;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -34,7 +34,7 @@ public final class ExpandOperator extends UnaryOperatorBase {
   private final BatchBuilder sharedRow;
   private final BatchBuilder addedValues;
   private final List<Iterator<?>> iterators = new ArrayList<>();
-  private final GrowingReservation reservation = new GrowingReservation();
+  private WorkingMemory memory = new WorkingMemory();
   private List<Batch> argumentValues = List.of();
   private Batch batch = new Batch(0);
   private int row;
@@ -89,6 +89,12 @@ public final class ExpandOperator extends UnaryOperatorBase {
     return output.toBatch();
   }
 
+  @Override
+  public void close() {
+    memory.close();
+    super.close();
+  }
+
   /** Repeats the input row without copying it. A consumer may copy it, so its size still counts. */
   private Batch expandWideRow() {
     if (sharedRow.getRowCount() == 0) {
@@ -126,7 +132,9 @@ public final class ExpandOperator extends UnaryOperatorBase {
                             .toArray(Vector[]::new)))
             .toList();
     // The copy in sharedRow, and the boxed arguments that the iterators hold.
-    reservation.reserveAtLeast(
+    memory.close();
+    memory = new WorkingMemory();
+    memory.addBytes(
         BatchSizes.measureBoxingBytes(next)
             + argumentValues.stream().mapToLong(BatchSizes::measureBoxingBytes).sum());
     startRow(0);

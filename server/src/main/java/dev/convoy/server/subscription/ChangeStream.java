@@ -155,6 +155,13 @@ final class ChangeStream implements AutoCloseable {
 
   /** Returns a permanent failure if the source cannot decode its own log. */
   static SqlException convertReadFailure(Throwable cause) {
+    if (cause instanceof OutOfMemoryError) {
+      // The driver allocates a whole message at once, and does not report its size.
+      return new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory while receiving a change; if this repeats, a row of the source is too big for this node: shorten it and refresh with copy_all = true, or raise --memory",
+          cause);
+    }
     SqlException converted = SourceConnection.convertFailure(cause);
     return cause instanceof SQLException sourceFailure
             && SqlState.INTERNAL_ERROR.getCode().equals(sourceFailure.getSQLState())
