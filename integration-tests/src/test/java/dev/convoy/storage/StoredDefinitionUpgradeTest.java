@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
@@ -103,6 +104,71 @@ final class StoredDefinitionUpgradeTest {
     String tag = client.queryValue("SELECT to_jsonb(t) FROM list_tags() t");
     KnownIssues.expectFailure("values-8", () -> assertThat(tag).isEqualTo("{\"name\": \"a\"}"));
     KnownIssues.expectFailure("conduit-3", () -> assertThat(origin).isEqualTo("1"));
+  }
+
+  /** replay-4: release 0.3.0 stores SETOF a table with one column like TABLE (name text). */
+  @Test
+  void keepsTheRowOfAFunctionWithOneColumn(@TempDir Path directory) throws Exception {
+    String ports = "SELECT to_jsonb(port.*) AS port FROM list_ports() AS port";
+    String results = "SELECT * FROM (%s) AS direct, port_rows, number_rows".formatted(ports);
+    String expected = "{\"name\": \"Oslo\"}|{\"name\": \"Oslo\"}|{\"n\":1}";
+    try (TestCluster cluster = openArchive("format-4/references.zip");
+        SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute(
+          """
+          DROP SCHEMA app, other CASCADE; DROP ROLE reader;
+          CREATE TABLE ports AS SELECT 'Oslo'::text AS name;
+          CREATE FUNCTION list_ports() RETURNS SETOF ports STABLE LANGUAGE sql AS 'TABLE ports';
+          CREATE VIEW port_rows AS %s;
+          CREATE VIEW number_rows AS SELECT row_to_json(n.*)::text FROM generate_series(1, 1) AS n"""
+              .formatted(ports));
+      assertThat(client.queryValue(results)).isEqualTo(expected);
+
+      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
+      client.execute(
+          """
+          CREATE OR REPLACE FUNCTION list_ports() RETURNS TABLE (name text) STABLE LANGUAGE sql AS 'TABLE ports';
+          CREATE FUNCTION list_names() RETURNS TABLE (name text) STABLE LANGUAGE sql AS 'TABLE ports';
+          CREATE VIEW port_names AS SELECT to_jsonb(port.*) FROM list_names() AS port""");
+      assertThat(client.queryValue(results + ", port_names")).isEqualTo(expected + "|\"Oslo\"");
+
+      Format4Fixture.runCommand(cluster, "backup", "--directory=" + directory);
+      client.execute(
+          """
+          DROP VIEW port_rows, number_rows, port_names;
+          DROP FUNCTION list_ports, list_names; DROP TABLE ports""");
+      Format4Fixture.runCommand(cluster, "restore", "--directory=" + directory);
+      assertThat(client.queryValue(results + ", port_names")).isEqualTo(expected + "|\"Oslo\"");
+    }
+  }
+
+  /** replay-5: no node could run the body, and release 0.3.0 could not parse it. */
+  @Test
+  void restoresNoSignatureBeforeFinalization(@TempDir Path directory) throws Exception {
+    try (TestCluster source = new TestCluster(1, 1);
+        SqlClient client = source.connectAs(1, "convoy")) {
+      client.execute(
+          """
+          CREATE FUNCTION get_fee(x integer) RETURNS integer RETURN x;
+          CREATE FUNCTION get_total() RETURNS integer RETURN get_fee(3);
+          CREATE FUNCTION get_fee(x integer, y integer DEFAULT 1) RETURNS integer RETURN 100;
+          CREATE FUNCTION get_tax() RETURNS integer RETURN 2;
+          CREATE TABLE bills (id integer PRIMARY KEY); INSERT INTO bills VALUES (1);
+          CREATE INDEX by_id ON bills (id) WHERE id > 0;
+          CREATE FUNCTION get_label() RETURNS text RETURN 'by_id'::regclass::text || get_tax();
+          CREATE VIEW bill_labels AS SELECT get_label() FROM bills""");
+      Format4Fixture.runCommand(source, "backup", "--directory=" + directory);
+    }
+    try (TestCluster target = openArchive("format-4/references.zip");
+        SqlClient client = target.connectAs(1, "convoy")) {
+      CommandResult restore =
+          TestCluster.runConvoy(
+              "restore", "--directory=" + directory, "--hosts=127.0.0.1:" + target.getSqlPort(1));
+      assertThat(restore.exitStatus()).as(restore.output()).isEqualTo(3);
+      assertThat(restore.output()).contains("get_total", "before finalize-upgrade");
+      assertThat(Format4Fixture.listDefinitions(client)).noneMatch(sql -> sql.contains("USING '"));
+      assertThat(client.queryValue("TABLE bill_labels")).isEqualTo("by_id2");
+    }
   }
 
   @Test

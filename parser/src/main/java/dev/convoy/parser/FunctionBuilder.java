@@ -36,6 +36,7 @@ final class FunctionBuilder {
     String fallbackSearchPath = null;
     boolean hasFixedCollation = false;
     boolean returnsRow = false;
+    boolean returnsScalar = false;
     String resultTable = null;
     for (PostgresParser.FunctionOptionContext option : context.functionOption()) {
       String words = Lexemes.getKeywords(option);
@@ -57,6 +58,9 @@ final class FunctionBuilder {
       } else if (isSetting(option, Statement.CreateFunction.ROW_RESULT_SETTING)
           && "on".equals(getSettingValue(option))) {
         returnsRow = true;
+      } else if (isSetting(option, Statement.CreateFunction.ROW_RESULT_SETTING)
+          && "off".equals(getSettingValue(option))) {
+        returnsScalar = true;
       } else if (isSetting(option, Statement.CreateFunction.RESULT_TABLE_SETTING)) {
         resultTable = getSettingValue(option);
       } else if (!IGNORED_OPTION.matcher(words).matches()) {
@@ -89,6 +93,7 @@ final class FunctionBuilder {
         fallbackSearchPath,
         hasFixedCollation,
         returnsRow,
+        returnsScalar,
         resultTable);
   }
 

@@ -93,7 +93,10 @@ final class BindingContext {
   /** The results of functions in FROM that have no other column, by identity. */
   final Set<Namespace.Field> scalarFields = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** The calls in FROM of a user's function that returns rows, by identity. */
+  /** The {@link #scalarFields} for which {@code alias.*} is a row, as in release 0.3.0. */
+  final Set<Namespace.Field> ambiguousFields = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The calls in FROM of a user's function that returns or may return rows, by identity. */
   final IdentityHashMap<FromItem.TableFunction, FunctionDescriptor> rowFunctions =
       new IdentityHashMap<>();
 

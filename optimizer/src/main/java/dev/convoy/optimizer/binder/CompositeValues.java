@@ -50,7 +50,9 @@ final class CompositeValues {
   static Term resolveWholeRow(Scope scope, Term term) {
     if (term instanceof Term.Star(List<String> qualifier) && qualifier.size() == 1) {
       Namespace.Field field = scope.findScalarField(qualifier.getFirst());
-      return field == null ? term : new Term.Name(List.of(qualifier.getFirst(), field.name()));
+      return field == null || scope.context().ambiguousFields.contains(field)
+          ? term
+          : new Term.Name(List.of(qualifier.getFirst(), field.name()));
     }
     return term instanceof Term.Name(List<String> parts)
             && parts.size() == 1

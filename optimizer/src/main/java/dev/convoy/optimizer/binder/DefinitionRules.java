@@ -9,7 +9,8 @@ import dev.convoy.types.io.ClusterVersion;
  * @param keepsArgumentCollation whether a body after RETURN takes the collation of its arguments,
  *     and VALUE that of its domain, as in release 0.3.0
  * @param isRestoring whether the primary key of a new table may have a name that is in use, as it
- *     has in a backup if a later relation has taken that name
+ *     has in a backup if a later relation has taken that name, and whether a function must state
+ *     that its only output column is a scalar
  */
 public record DefinitionRules(
     ClusterVersion clusterVersion, boolean keepsArgumentCollation, boolean isRestoring) {

@@ -4,6 +4,7 @@ import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.plan.catalog.RelationReference;
 import dev.convoy.plan.catalog.RowPolicy;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -104,13 +105,18 @@ final class FromBinder {
                 bindFunction(function, lateralScope.createBlock()),
                 function.call().name(),
                 function.alias());
+        FunctionDescriptor rowFunction = context.rowFunctions.get(function);
+        boolean isAmbiguous = rowFunction != null && rowFunction.hasAmbiguousResult();
         if (source.namespace().fields().size() == 1
             && function.columnTypes().isEmpty()
-            && !context.rowFunctions.containsKey(function)) {
+            && (rowFunction == null || isAmbiguous)) {
           context.scalarFields.addAll(source.namespace().fields());
+          if (isAmbiguous) {
+            context.ambiguousFields.addAll(source.namespace().fields());
+          }
         }
-        Optional.ofNullable(context.rowFunctions.get(function))
-            .filter(_ -> !function.withOrdinality())
+        Optional.ofNullable(rowFunction)
+            .filter(_ -> !isAmbiguous && !function.withOrdinality())
             .flatMap(callee -> ResultTables.findCurrentNames(context, callee))
             .ifPresent(names -> scope.block().currentNames.put(source.namespace().fields(), names));
         yield source;

@@ -9,6 +9,7 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DependencyGraph;
@@ -66,6 +67,9 @@ record FunctionBinder(BindingContext context) {
     if (create.hasStandardBody()) {
       function = bindStandardBody(create, function);
     }
+    if (!context.storesIds()) {
+      requireNoSignatures(function);
+    }
     if (!(context.catalog.findRelation(function.schema(), function.name()).orElse(null)
         instanceof FunctionDescriptor previous)) {
       return new BoundStatement.CreateObject(function);
@@ -80,6 +84,18 @@ record FunctionBinder(BindingContext context) {
     }
     checkCapturedCalls(previous, function);
     return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
+  }
+
+  /** A body that is not bound keeps its signature clauses, which release 0.3.0 cannot parse. */
+  private static void requireNoSignatures(FunctionDescriptor function) {
+    if (SyntaxTrees.streamNodes(
+            SqlParser.parseQuery(function.body().querySql()), Term.FunctionCall.class)
+        .anyMatch(call -> call.signature() != null)) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION,
+          "the body of function %s cannot select a function by its signature before finalize-upgrade"
+              .formatted(function.functionName()));
+    }
   }
 
   /** A caller's temporary table must not hide a table of a standard body. */
@@ -132,7 +148,7 @@ record FunctionBinder(BindingContext context) {
       List<ColumnDescriptor> parameters,
       List<ColumnDescriptor> results) {
     DefinitionRules rules = context.definitionRules;
-    if (create.hasFixedCollation() || create.returnsRow()) {
+    if (create.hasFixedCollation() || create.returnsRow() || create.returnsScalar()) {
       rules
           .clusterVersion()
           .requireAtLeast(ClusterVersion.V5, "this definition of function " + create.name());
@@ -142,10 +158,8 @@ record FunctionBinder(BindingContext context) {
                 || (create.hasStandardBody() && !rules.keepsArgumentCollation()))
             && parameters.stream().anyMatch(parameter -> parameter.type().isCollatable());
     // Without OUT parameters, only the columns of a table have names.
-    boolean returnsRow =
-        results.size() == 1
-            && !results.getFirst().name().isEmpty()
-            && (create.returnsRow() || create.outputs().isEmpty());
+    boolean hasOneNamedColumn = results.size() == 1 && !results.getFirst().name().isEmpty();
+    boolean returnsRow = hasOneNamedColumn && (create.returnsRow() || create.outputs().isEmpty());
     Optional<QualifiedName> resultTable =
         Optional.ofNullable(create.resultTable())
             .map(QualifiedName::parse)
@@ -156,7 +170,13 @@ record FunctionBinder(BindingContext context) {
             // A standard body has a result table only if it has replaced a quoted one.
             .filter(_ -> !create.hasStandardBody() || create.resultTable() != null)
             .filter(name -> name.schema() != null && SchemaNames.isUserSchema(name.getSchema()));
-    return (hasFixedCollation || returnsRow || resultTable.isPresent())
+    // In a backup, a function without either option has the result of release 0.3.0.
+    boolean returnsScalar =
+        hasOneNamedColumn
+            && !returnsRow
+            && resultTable.isEmpty()
+            && (create.returnsScalar() || !rules.isRestoring());
+    return (hasFixedCollation || returnsRow || returnsScalar || resultTable.isPresent())
             && rules.clusterVersion().isAtLeast(ClusterVersion.V5)
         ? new FunctionDescriptor.Traits(
             hasFixedCollation,
@@ -168,7 +188,8 @@ record FunctionBinder(BindingContext context) {
                 .flatMap(name -> context.catalog.findRelation(name.getSchema(), name.name()))
                 .filter(RelationDescriptor.Table.class::isInstance)
                 .map(RelationDescriptor::relationId)
-                .orElse(null))
+                .orElse(null),
+            returnsScalar ? Boolean.TRUE : null)
         : null;
   }
 

@@ -150,7 +150,7 @@ record FunctionInliner(Scope scope) {
           "a column definition list is redundant for function " + item.call().name());
     }
     FunctionDescriptor function = call.function();
-    if (function.returnsRow()) {
+    if (function.returnsRow() || function.hasAmbiguousResult()) {
       context.rowFunctions.put(item, function);
     }
     List<String> names =

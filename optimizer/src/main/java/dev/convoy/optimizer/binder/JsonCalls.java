@@ -122,7 +122,9 @@ final class JsonCalls {
 
   Expression bindRowToJson(Term.FunctionCall call) {
     List<Term> arguments = call.arguments();
-    if (!hasRowArgument(call) || arguments.size() > 2) {
+    // Unlike PostgreSQL, release 0.3.0 has stored calls with alias.* of a scalar function.
+    boolean hasStar = !arguments.isEmpty() && arguments.getFirst() instanceof Term.Star;
+    if (!(hasStar || hasRowArgument(call)) || arguments.size() > 2) {
       throw ErrorDetail.UndefinedName.createCallError(
           call.name(),
           expressions.bindTerms(arguments).stream().map(value -> value.type().toString()).toList());
@@ -176,7 +178,7 @@ final class JsonCalls {
   }
 
   private Expression bindRow(Term term, Expression breaksLines) {
-    Term row = CompositeValues.resolveWholeRow(scope, term);
+    Term row = term instanceof Term.Star ? term : CompositeValues.resolveWholeRow(scope, term);
     List<Expression> arguments = new ArrayList<>(List.of(breaksLines));
     for (Term item : row instanceof Term.Row(List<Term> fields) ? fields : List.of(row)) {
       if (row instanceof Term.Star star) {

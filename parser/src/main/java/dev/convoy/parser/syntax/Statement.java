@@ -159,7 +159,7 @@ public sealed interface Statement {
 
   /**
    * CREATE FUNCTION. {@code resultType} is null without RETURNS, and with RETURNS TABLE. The last
-   * two components are true if the statement has the SET option with which a backup states them.
+   * three flags are true if the statement has the SET option with which a backup states them.
    */
   record CreateFunction(
       QualifiedName name,
@@ -176,6 +176,7 @@ public sealed interface Statement {
       @Nullable String fallbackSearchPath,
       boolean hasFixedCollation,
       boolean returnsRow,
+      boolean returnsScalar,
       @Nullable String resultTable)
       implements Bindable {
     /** Names the schemas that a quoted body searches after those of its caller. */
@@ -184,7 +185,7 @@ public sealed interface Statement {
     /** If off, the parameters have the collation of their type, whatever the arguments have. */
     public static final String ARGUMENT_COLLATION_SETTING = "convoy.keep_argument_collation";
 
-    /** If on, the only output column is a field of a row, and not the result itself. */
+    /** If on, the only output column is a field of a row. If off, it is the result itself. */
     public static final String ROW_RESULT_SETTING = "convoy.returns_row";
 
     /** Names the table whose current columns replace the output columns. It need not exist yet. */

@@ -26,7 +26,7 @@ public record FunctionDescriptor(
     boolean returnsSet,
     Body body)
     implements RelationDescriptor.TypeOrFunction {
-  private static final Traits NO_TRAITS = new Traits(false, false, null, null);
+  private static final Traits NO_TRAITS = new Traits(false, false, null, null, null);
 
   /**
    * What CREATE OR REPLACE may change freely.
@@ -56,20 +56,27 @@ public record FunctionDescriptor(
    * @param resultTable the qualified name that the table whose rows a quoted body returns had when
    *     the function was created
    * @param resultTableId the relation id of that table, if it existed then
+   * @param returnsScalar true if the only result column has a name and is not a field of a row, and
+   *     otherwise null
    */
   @Tag("FunctionTraits")
   public record Traits(
       boolean hasFixedCollation,
       boolean returnsRow,
       @Nullable String resultTable,
-      @Appended @Nullable Long resultTableId) {}
+      @Appended @Nullable Long resultTableId,
+      @Appended @Nullable Boolean returnsScalar) {}
 
   /** Returns this function with the result columns, and the traits of them, of {@code other}. */
   public FunctionDescriptor withResultOf(FunctionDescriptor other) {
     Traits result = Objects.requireNonNullElse(other.body.traits(), NO_TRAITS);
     Traits traits =
         new Traits(
-            hasFixedCollation(), result.returnsRow(), result.resultTable(), result.resultTableId());
+            hasFixedCollation(),
+            result.returnsRow(),
+            result.resultTable(),
+            result.resultTableId(),
+            result.returnsScalar());
     return new FunctionDescriptor(
         relationId,
         schema,
@@ -105,6 +112,19 @@ public record FunctionDescriptor(
     return results.size() > 1
         || (body.traits() != null
             && (body.traits().returnsRow() || body.traits().resultTable() != null));
+  }
+
+  /** Returns whether the result is one named column that is known to be a scalar. */
+  public boolean returnsNamedScalar() {
+    return body.traits() != null && body.traits().returnsScalar() != null;
+  }
+
+  /**
+   * Returns whether the result is one named column of release 0.3.0, which may be a field of a row.
+   * The alias of a call is then a scalar, and {@code alias.*} a row.
+   */
+  public boolean hasAmbiguousResult() {
+    return hasOutputColumns() && !returnsRow() && !returnsNamedScalar();
   }
 
   /**

@@ -100,6 +100,9 @@ record TypeFormatter(Catalog catalog) {
         + (function.returnsRow() && function.results().size() == 1
             ? " SET " + Statement.CreateFunction.ROW_RESULT_SETTING + " = on"
             : "")
+        + (function.returnsNamedScalar() && isRestored
+            ? " SET " + Statement.CreateFunction.ROW_RESULT_SETTING + " = off"
+            : "")
         + ResultTables.findName(catalog, function)
             .filter(_ -> isRestored)
             .map(name -> ObjectKeys.formatName(name.getSchema(), name.name()))
