@@ -317,6 +317,40 @@ final class RestorableBackupTest {
         .isEqualTo("public.bills_id_seq");
   }
 
+  /** custody-3 */
+  @ParameterizedTest
+  @ValueSource(strings = {"%1$s.orders_id_seq", "orders_id_seq"})
+  void takesNoSequenceOfAnotherTenantForAMovedOne(String sequence) throws SQLException {
+    String tenant =
+        """
+        CREATE SCHEMA %1$s; CREATE TABLE %1$s.orders (id serial); INSERT INTO %1$s.orders DEFAULT VALUES;
+        CREATE FUNCTION %1$s.reserve_id() RETURNS bigint LANGUAGE sql SET search_path = %1$s AS $$SELECT nextval('SEQUENCE')$$"""
+            .replace("SEQUENCE", sequence);
+    takeBackup(LOGICAL, tenant.formatted("acme"));
+    original.execute(tenant.formatted("globex"));
+    original.execute("CREATE SCHEMA mistaken; ALTER TABLE acme.orders SET SCHEMA mistaken");
+    assertThat(runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").output())
+        .contains("owns the sequence mistaken.orders_id_seq");
+
+    original.execute("DROP TABLE mistaken.orders");
+    runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").getCheckedOutput();
+    assertThat(original.queryValue("SELECT acme.reserve_id() > 1, globex.reserve_id()"))
+        .isEqualTo("t|2");
+  }
+
+  @Test
+  void sharesNoSequenceWithAFunctionThatNamesAnotherSchema() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE TABLE orders (id serial); CREATE SCHEMA acme; CREATE TABLE acme.orders (id serial);
+        CREATE FUNCTION acme.reserve_id() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('acme.orders_id_seq')$$""");
+    original.execute("CREATE SCHEMA mistaken; ALTER TABLE orders SET SCHEMA mistaken");
+    runCommand(source, "restore", LOGICAL, backup, "--table=orders").getCheckedOutput();
+    assertThat(original.queryValue("INSERT INTO orders DEFAULT VALUES RETURNING id"))
+        .isEqualTo("1");
+  }
+
   @Test
   void showsNoHiddenRowInAViewWhoseOwnerTheBackupLacks() throws Exception {
     original.execute(
@@ -385,9 +419,9 @@ final class RestorableBackupTest {
         CREATE SCHEMA app; SET search_path = app, public; CREATE FUNCTION get_fee() RETURNS integer LANGUAGE sql AS 'SELECT 4';
         RESET search_path; CREATE TABLE bills (fee integer DEFAULT app.get_fee())""");
     Path manifest = backup.resolve("manifest.properties");
-    assertThat(manifest).content().contains("convoy.fallback_search_path");
-    Files.writeString(
-        manifest, Files.readString(manifest).replace("convoy.fallback_search_path", "search_path"));
+    // custody-4: release 0.3.0 restores no function with another setting than search_path.
+    assertThat(manifest).content().contains("'pg_caller', ").doesNotContain(" SET convoy.");
+    Files.writeString(manifest, Files.readString(manifest).replace("'pg_caller', ", ""));
     original.execute("DROP TABLE bills");
     runCommand(source, "restore", LOGICAL, backup, "--table=bills").getCheckedOutput();
     assertThat(original.queryValue("INSERT INTO bills DEFAULT VALUES RETURNING fee"))

@@ -73,6 +73,11 @@ final class FunctionBuilder {
           SqlState.INVALID_FUNCTION_DEFINITION,
           hasLanguage ? "no function body specified" : "no language specified");
     }
+    List<String> schemas = NameLists.parseNames(Objects.requireNonNullElse(searchPath, ""));
+    if (!hasStandardBody && schemas.indexOf(Statement.CreateFunction.CALLER_SCHEMAS) == 0) {
+      fallbackSearchPath = NameLists.formatNames(schemas.subList(1, schemas.size()));
+      searchPath = null;
+    }
     List<PostgresParser.ParameterContext> parameters = context.parameters.parameter();
     return new Statement.CreateFunction(
         Lexemes.getQualifiedName(context.qualifiedName()),

@@ -182,6 +182,12 @@ public sealed interface Statement {
     /** Names the schemas that a quoted body searches after those of its caller. */
     public static final String FALLBACK_PATH_SETTING = "convoy.fallback_search_path";
 
+    /**
+     * A search_path that begins with this name has the meaning of {@link #FALLBACK_PATH_SETTING}.
+     * Release 0.3.0 refuses that setting, but skips this name as a missing schema.
+     */
+    public static final String CALLER_SCHEMAS = "pg_caller";
+
     /** If off, the parameters have the collation of their type, whatever the arguments have. */
     public static final String ARGUMENT_COLLATION_SETTING = "convoy.keep_argument_collation";
 

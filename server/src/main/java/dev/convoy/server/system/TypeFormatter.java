@@ -14,10 +14,10 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.types.Collation;
 import dev.convoy.types.EnumType;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.function.StringFunctions;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Formats the user's types and functions as SQL. */
@@ -118,18 +118,17 @@ record TypeFormatter(Catalog catalog) {
   /** The path of the definition must also apply where the function is restored. */
   private static String formatSearchPath(FunctionDescriptor function) {
     FunctionDescriptor.Body body = function.body();
-    Optional<List<String>> fallbackPath =
-        function
-            .findBindingPath()
-            .or(
-                () ->
-                    Optional.of(body.searchedSchemas())
-                        .filter(
-                            schemas ->
-                                !body.hasFixedPath()
-                                    && !SearchPath.DEFAULT.schemas().containsAll(schemas)));
+    if (!body.hasFixedPath() && body.binding() == null) {
+      return SearchPath.DEFAULT.schemas().containsAll(body.searchedSchemas())
+          ? ""
+          : formatPathSetting(
+              "search_path",
+              ImmutableLists.concatenate(
+                  List.of(Statement.CreateFunction.CALLER_SCHEMAS), body.searchedSchemas()));
+    }
     return (body.hasFixedPath() ? formatPathSetting("search_path", body.searchedSchemas()) : "")
-        + fallbackPath
+        + function
+            .findBindingPath()
             .map(
                 schemas ->
                     formatPathSetting(Statement.CreateFunction.FALLBACK_PATH_SETTING, schemas))

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -66,17 +67,39 @@ final class DefinitionSelector {
         .toList();
   }
 
-  /** Returns the sequences that {@code label} uses directly, and that another table owns. */
+  /**
+   * Returns the sequences that {@code label} uses directly, or may have used before they were moved
+   * to another schema, and that another table owns.
+   */
   List<Definition> listBorrowedSequences(String label) {
     return usableObjects.stream()
         .filter(object -> object.kind().equals("sequence"))
         .filter(
             object ->
-                definitionsByLabel.get(label).stream().anyMatch(user -> usesObject(user, object)))
+                definitionsByLabel.get(label).stream()
+                    .anyMatch(user -> namesSequence(user, object) || mayHaveUsed(user, object)))
         .filter(
             object ->
                 isOwnedByAny(object, Sets.difference(definitionsByLabel.keySet(), Set.of(label))))
         .toList();
+  }
+
+  /**
+   * A quoted body does not follow its sequence into another schema. But a sequence that a function
+   * of that schema uses is an unrelated one with the same name, as that of another tenant is.
+   */
+  private boolean mayHaveUsed(Definition user, Definition sequence) {
+    String schema = getSchema(sequence);
+    return user.kind().equals("function")
+        && findSequenceNames(user.sql(), sequence).findAny().isPresent()
+        && (getSchema(user).equals(schema)
+            || usableObjects.stream()
+                .filter(other -> other.kind().equals("function") && getSchema(other).equals(schema))
+                .noneMatch(function -> usesObject(function, sequence)));
+  }
+
+  private static String getSchema(Definition object) {
+    return TableLabel.parse(object.table()).schema();
   }
 
   /** Returns the labels of the objects, other than {@code labels}, that use {@code object}. */
@@ -129,16 +152,17 @@ final class DefinitionSelector {
   }
 
   private boolean usesObject(Definition user, Definition object) {
-    TableLabel label = TableLabel.parse(object.table());
     boolean isNamed =
-        object.isTypeOrFunction()
-            ? user.namesObject(object)
-            : ownsSequence(user, object)
-                || user.sql()
-                    .contains(
-                        SchemaFormatter.quoteLiteral(
-                            ObjectKeys.formatName(label.schema(), label.name())));
+        object.isTypeOrFunction() ? user.namesObject(object) : namesSequence(user, object);
     return isNamed || (user.kind().equals("function") && containsWord(user.sql(), object));
+  }
+
+  private static boolean namesSequence(Definition user, Definition sequence) {
+    TableLabel label = TableLabel.parse(sequence.table());
+    return ownsSequence(user, sequence)
+        || user.sql()
+            .contains(
+                SchemaFormatter.quoteLiteral(ObjectKeys.formatName(label.schema(), label.name())));
   }
 
   /**
@@ -147,20 +171,36 @@ final class DefinitionSelector {
    */
   private boolean containsWord(String functionSql, Definition object) {
     String name = TableLabel.parse(object.table()).name();
-    if (!object.kind().matches("function|sequence")) {
+    if (object.kind().equals("sequence")) {
+      return findSequenceNames(functionSql, object)
+          .map(match -> match.group("schema"))
+          .anyMatch(
+              word ->
+                  word == null || getSchema(object).matches("(?is)(.*\\W)?" + Pattern.quote(word)));
+    }
+    if (!object.kind().equals("function")) {
       return typeNamesByFunctionSql
           .computeIfAbsent(functionSql, BodyTypeNames::listNames)
           .contains(name);
     }
     String pattern =
-        object.kind().equals("function")
-            ? "(?<!\\w)"
-                + Pattern.quote(name.substring(0, name.lastIndexOf('(')))
-                + "\"?(?:\\s|/\\*.*?\\*/|--[^\\n]*+)*+\\("
-            : "(?<!\\w)" + Pattern.quote(name) + "\"?['$]";
-    int bodyStart = object.isTypeOrFunction() ? functionSql.indexOf(" AS '") : 0;
-    return bodyStart >= 0
-        && Pattern.compile("(?is)" + pattern).matcher(functionSql).find(bodyStart);
+        "(?is)(?<!\\w)"
+            + Pattern.quote(name.substring(0, name.lastIndexOf('(')))
+            + "\"?(?:\\s|/\\*.*?\\*/|--[^\\n]*+)*+\\(";
+    int bodyStart = functionSql.indexOf(" AS '");
+    return bodyStart >= 0 && Pattern.compile(pattern).matcher(functionSql).find(bodyStart);
+  }
+
+  /**
+   * Returns the literals that end with the name of {@code sequence}. The group "schema" is the last
+   * word of a literal's schema, or null.
+   */
+  private static Stream<MatchResult> findSequenceNames(String functionSql, Definition sequence) {
+    return Pattern.compile(
+            "(?is)(?<!\\w)(?:(?<schema>\\w++)\"?\\.\"?)?%s\"?['$]"
+                .formatted(Pattern.quote(TableLabel.parse(sequence.table()).name())))
+        .matcher(functionSql)
+        .results();
   }
 
   static boolean ownsSequence(Definition user, Definition object) {

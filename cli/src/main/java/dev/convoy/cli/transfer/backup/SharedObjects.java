@@ -73,8 +73,11 @@ final class SharedObjects {
           case "function" ->
               isEqual(
                   currentSql.replaceFirst(
-                      " SET " + Pattern.quote(Statement.CreateFunction.FALLBACK_PATH_SETTING),
-                      " SET search_path"),
+                      " SET (?:%s = |search_path = '%s', )"
+                          .formatted(
+                              Pattern.quote(Statement.CreateFunction.FALLBACK_PATH_SETTING),
+                              Statement.CreateFunction.CALLER_SCHEMAS),
+                      " SET search_path = "),
                   stored.sql());
           case "sequence" -> hasReachedPosition(currentSql, stored.sql());
           default -> false;
