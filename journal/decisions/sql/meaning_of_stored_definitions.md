@@ -9,7 +9,7 @@ and whether the row of a table with one column is a scalar (values-8). Checks we
 | Rewrite the old definitions at the upgrade and in each restore | Not built. It needs a catalog migration, and a converter for each kind of backup. |
 | Write the rule into the text of a new definition | Chosen for domain checks. It needs no format, and nodes of 0.3.0 agree. Only a domain whose collation differs from its base type's is affected. |
 | The same for functions | Not built. It would change the text of every body with a text parameter, and the result would lose the collation of the arguments. |
-| Store two flags with a function | Chosen (`FunctionDescriptor.Traits`), from cluster version 5 on. |
+| Store flags with a function | Chosen (`FunctionDescriptor.Traits`), from cluster version 5 on. |
 
 A backup has the stored text, and states the flags as `SET` options. `restore` sets `convoy.keep_argument_collation`, so a definition without them keeps the old rule, whichever release wrote the backup.
 

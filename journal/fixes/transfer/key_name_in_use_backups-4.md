@@ -10,5 +10,6 @@ Found by independent test, backups-4.
 With `--table`, and in a backup or cluster from before `finalize-upgrade`, a key whose name is in use still gets a default name; a restore that does so exits with 3.
 
 **Test.** `RestorableBackupTest.restoresAKeyWhoseNameAndDefaultNameAreInUse`. It replaces an expected failure with the same tables, and was not run without the fix.
+`KnownUpgradeIssueTest.renamesAKeyWhoseNameATableHasTaken` expects the failure for a backup from before finalization.
 
 **Cost.** With `--table`, one query for each named key.

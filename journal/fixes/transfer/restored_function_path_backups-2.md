@@ -6,8 +6,8 @@ Found by independent test, backups-2.
 
 **Cause.** The path of the definition is only a fallback, but was printed as `SET search_path`.
 
-**Fix.** It is printed as `SET convoy.fallback_search_path`. Changing the session's path around the statement would have changed the meaning of its types and defaults. A backup of 0.3.0 prints both kinds of function alike, so its restore cannot tell them apart.
+**Fix.** It is printed [as a path that begins with `pg_caller`](function_path_after_rollback_custody-4.md). Changing the session's path around the statement would have changed the meaning of its types and defaults. A backup of 0.3.0 prints both kinds of function alike, so its restore cannot tell them apart.
 
 **Test.** `RestoredMeaningTest.keepsTheCallersSchemaFirstInAQuotedBody`.
 
-**Cost.** One new clause in definitions, which 0.3.0 refuses with 0A000.
+**Cost.** One reserved name in a path.

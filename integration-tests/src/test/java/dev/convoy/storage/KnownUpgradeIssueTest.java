@@ -6,11 +6,13 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Opens the data directory in which release 0.2.0 ran format-3/catalog-types.sql. */
 final class KnownUpgradeIssueTest {
@@ -36,5 +38,19 @@ final class KnownUpgradeIssueTest {
     assertThat(oids).hasSize(1);
 
     KnownIssues.expectFailure("N14", () -> assertThat(oids).containsExactly(storedOid));
+  }
+
+  @Test
+  void renamesAKeyWhoseNameATableHasTaken(@TempDir Path directory) throws Exception {
+    client.execute(
+        "CREATE TABLE lanes (id integer CONSTRAINT depots PRIMARY KEY); CREATE TABLE depots (id integer)");
+    Format4Fixture.runCommand(cluster, "backup", "--directory=" + directory);
+    client.execute("DROP TABLE lanes, depots");
+    Format4Fixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=lanes");
+    List<String> names =
+        client.queryRows("SELECT conname FROM pg_constraint WHERE conrelid = 'lanes'::regclass");
+    assertThat(names).hasSize(1);
+
+    KnownIssues.expectFailure("backups-4", () -> assertThat(names).containsExactly("depots"));
   }
 }

@@ -35,7 +35,11 @@ final class SharedSequences {
       for (String user : backup.listOtherUsers(stored, labels)) {
         for (Definition current : cluster.listBorrowedSequences(user)) {
           if (!cluster.hasSequence(stored.table()) && !backup.hasSequence(current.table())) {
-            throw createFailure(stored, current, "which " + user + " uses");
+            throw createFailure(
+                stored,
+                current,
+                "which %s may use (if it does not, create the sequence %s at or beyond the backup's position)"
+                    .formatted(user, stored.table()));
           }
         }
       }
