@@ -78,13 +78,13 @@ final class KnownTransferIssueTest {
         CREATE FUNCTION acme.reserve_id() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('acme.orders_id_seq')$$""");
     runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
     client.execute("DROP TABLE acme.orders; CREATE TABLE orders (id serial)");
-    Object[] options = {"--directory", directory, "--table=acme.orders"};
-    CommandResult result = runCommand(cluster, "restore", options);
+    Object[] arguments = {"restore", "--directory", directory, "--table=acme.orders"};
+    CommandResult result = runCommand(cluster, arguments);
     KnownIssues.expectFailure("custody-3", () -> assertThat(result.exitStatus()).isZero());
 
     assertThat(result.output()).contains("create the sequence acme.orders_id_seq");
     client.execute("CREATE SEQUENCE acme.orders_id_seq AS integer START 10");
-    runCommand(cluster, "restore", options).getCheckedOutput();
+    runCommand(cluster, arguments).getCheckedOutput();
     assertThat(client.queryValue("INSERT INTO acme.orders DEFAULT VALUES RETURNING id"))
         .isEqualTo("10");
   }
