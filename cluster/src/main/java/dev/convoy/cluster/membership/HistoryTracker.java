@@ -141,7 +141,11 @@ public final class HistoryTracker {
    * member can have used.
    */
   public synchronized void startMetadataEra() {
-    long era = knowledge.metadataFloor().era() + 1;
+    recordMetadataEra(knowledge.metadataFloor().era() + 1);
+  }
+
+  /** Raises the era of the metadata floor to {@code era}, so that every new era is a later one. */
+  void recordMetadataEra(long era) {
     mergeKnowledge(new ClusterKnowledge(0, Set.of(), new CommitFloor(LogPosition.START, era, 0)));
   }
 

@@ -50,6 +50,11 @@ public abstract class LocalMembership implements Membership {
   }
 
   @Override
+  public void recordMetadataEra(long era) {
+    history.recordMetadataEra(era);
+  }
+
+  @Override
   public long getIncarnation() {
     return exchange.getIncarnations().getLocalIncarnation();
   }

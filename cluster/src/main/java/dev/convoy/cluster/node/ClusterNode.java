@@ -143,7 +143,6 @@ public final class ClusterNode implements Cluster {
     syncRecordFile =
         new SyncRecordFile(
             config.syncRecordLocation(), nodeId, config.dataDirectory(), peers.getIncarnation());
-    syncRecordFile.ensureOpen(evidence.knowledge().clusterId());
     host =
         new RaftHost(
             transport,
@@ -152,6 +151,7 @@ public final class ClusterNode implements Cluster {
             syncRecordFile,
             config.electionTimeout(),
             raftExecutor);
+    host.loadSyncRecord();
     markFile = new MarkFile(syncRecordFile, history);
     // Release 0.3.0 may have run on a directory of format 4 without updating the mark. A metadata
     // member reports its sync record instead, which confirm-disks --force can override.
@@ -308,7 +308,7 @@ public final class ClusterNode implements Cluster {
         "replica",
         TICK,
         () -> {
-          syncRecordFile.ensureOpen(history.getKnowledge().clusterId());
+          host.loadSyncRecord();
           host.runPeriodicTasks(config.maxLogBytes());
           shardService.checkDiskSpace();
           shardService.checkReservations();

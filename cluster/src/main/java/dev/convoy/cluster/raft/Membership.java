@@ -60,6 +60,9 @@ public interface Membership {
   /** For a shard, this is a linearizable read of the metadata group. Blocks. */
   CommitFloor readFloor(int groupId);
 
+  /** Records that the metadata group has used {@code era}, possibly in a discarded history. */
+  void recordMetadataEra(long era);
+
   /** Returns an era that is later than every era of any shard. Blocks. */
   long allocateEra();
 

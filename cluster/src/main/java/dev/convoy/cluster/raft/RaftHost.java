@@ -284,12 +284,23 @@ public final class RaftHost implements AutoCloseable {
     return getReplica(groupId).answerPoll(senderId, poll);
   }
 
+  /**
+   * Opens the sync record, and passes on its era, which a restored disk may lack. Call before any
+   * peer is answered, and then periodically: see {@link SyncRecordFile#ensureOpen}.
+   */
+  public void loadSyncRecord() {
+    syncRecordFile.ensureOpen(membership.getClusterId());
+    syncRecordFile
+        .findRecord()
+        .ifPresent(saved -> membership.recordMetadataEra(Eras.getEra(saved.term())));
+  }
+
   /** Returns {@code status} with the commit that the sync record names and its log lacks. */
   ReplicaStatus addMissingCommit(int groupId, ReplicaStatus status) {
     if (groupId >= 0 || status.isRunning()) {
       return status;
     }
-    syncRecordFile.ensureOpen(membership.getClusterId());
+    loadSyncRecord();
     return syncRecordFile
         .findCommitAfter(status.lastPosition())
         .map(status::withMissingCommit)

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,44 @@ final class RestoredClusterTest {
       assertThat(LossResult.awaitRecovery(cluster).damagedNames()).isEmpty();
       assertThat(accounts.read(1)).hasSize(ROW_COUNT);
       cluster.waitUntilUp();
+    }
+  }
+
+  /** The backup is restored twice, and then node 3 returns to the history between the restores. */
+  @Test
+  void repeatsNoEraAfterASecondRestoreOfOneBackup(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      backUpNodes(cluster, 1, 2, 3);
+      accounts.commitInsert(1, 0, 1);
+      restoreNodes(cluster, 1, 2, 3);
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.backUpDisk(nodeId);
+      }
+      cluster.start(1, 2, 3);
+      cluster.acceptDataLoss(1);
+      LossResult.awaitRecovery(cluster);
+      long discardedVersion = 0;
+      for (int id = 10; id < 20; id++) {
+        discardedVersion = accounts.commitInsert(1, id, id + 1);
+      }
+      cluster.stop(1, 2, 3);
+      Path discardedDisk = Files.move(cluster.getDirectory(3), directory.resolve("discarded"));
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.restoreDisk(nodeId);
+      }
+      cluster.start(1, 2, 3);
+      cluster.acceptDataLoss(1);
+      LossResult.awaitRecovery(cluster);
+      assertThat(accounts.commitInsert(1, 1, 2)).isGreaterThan(discardedVersion);
+
+      cluster.stop(3);
+      cluster.eraseDisk(3);
+      FileUtils.copyDirectory(discardedDisk.toFile(), cluster.getDirectory(3).toFile());
+      cluster.start(3);
+      cluster.waitUntilUp();
+      cluster.stop(1);
+      assertThat(accounts.read(3)).containsOnlyKeys(1L);
     }
   }
 

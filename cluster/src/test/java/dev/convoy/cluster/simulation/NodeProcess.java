@@ -47,6 +47,9 @@ final class NodeProcess implements TopologyHolder {
     membership = new ModelMembership(this, exchange);
     memory = world.memories.computeIfAbsent(nodeId, _ -> new SharedMemory());
     memory.processes = memory.processes.withWaitingProcess(membership.getIncarnation());
+    if (!world.isReleasedProtocol) {
+      membership.recordMetadataEra(memory.getRecordedEra());
+    }
     if (!world.isReleasedProtocol
         && memory.mark.clusterId() == history.getKnowledge().clusterId()
         && !disk.logs.containsKey(Topology.METADATA_GROUP_ID)) {

@@ -3,6 +3,7 @@ package dev.convoy.cluster.simulation;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DiskState;
+import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.RecordedProcesses;
 import dev.convoy.cluster.raft.ReplicaStatus;
@@ -34,6 +35,10 @@ final class SharedMemory {
       }
     }
     recordedLog = log;
+  }
+
+  long getRecordedEra() {
+    return syncRecord == null ? 0 : Eras.getEra(syncRecord.term());
   }
 
   void recordCommit(LogPosition position) {
