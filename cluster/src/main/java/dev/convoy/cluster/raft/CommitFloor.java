@@ -11,4 +11,9 @@ import dev.convoy.types.Tag;
  * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
  */
 @Tag("CommitFloor")
-public record CommitFloor(LogPosition position, long era, long acceptedEra) {}
+public record CommitFloor(LogPosition position, long era, long acceptedEra) {
+  /** Returns whether the group is a shard that has yet to log an accepted loss. */
+  boolean isLossPending() {
+    return acceptedEra == Long.MAX_VALUE;
+  }
+}

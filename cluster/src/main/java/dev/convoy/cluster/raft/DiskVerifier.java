@@ -28,10 +28,12 @@ public record DiskVerifier(
     }
     // A later process could have started the replica without polling a confirming peer only behind
     // a fence, or on an operator's word. A copy may also have been restored with those peers.
+    // So may an image, if a loss is pending: the shard must not repeat the terms of lost entries.
     boolean isConfirmed =
         origin == DiskOrigin.ORIGINAL
             && local.lastPosition().equals(shutdown.lastPosition())
             && floor.era() <= Eras.getEra(shutdown.term())
+            && !floor.isLossPending()
             && result.isAnsweringQuorum(shutdown.confirmingPeerIds())
             && shutdown.confirmingPeerIds().stream()
                 .map(membership::listPreviousIncarnations)

@@ -23,17 +23,18 @@ final class CleanShutdownTest {
   /** Process 11 has only waited in its gate. Process 12 may have started the replica. */
   @ParameterizedTest
   @CsvSource({
-    "ORIGINAL, 0, 10, true",
-    "ORIGINAL, 0, 10 11, true",
-    "ORIGINAL, 0, 10 12, false",
-    "ORIGINAL, 0, 10 12 11, false",
-    "ORIGINAL, 0, 11, false",
-    "ORIGINAL, 1, 10, false",
-    "COPY, 0, 10, false",
-    "UNKNOWN, 0, 10, false"
+    "ORIGINAL, 0, false, 10, true",
+    "ORIGINAL, 0, false, 10 11, true",
+    "ORIGINAL, 0, false, 10 12, false",
+    "ORIGINAL, 0, false, 10 12 11, false",
+    "ORIGINAL, 0, false, 11, false",
+    "ORIGINAL, 1, false, 10, false",
+    "ORIGINAL, 0, true, 10, false",
+    "COPY, 0, false, 10, false",
+    "UNKNOWN, 0, false, 10, false"
   })
   void startsAShardWithoutAFenceOnlyIfNoLaterProcessCanHaveRunIt(
-      DiskOrigin origin, long floorEra, String metIncarnations, boolean isStartExpected) {
+      DiskOrigin origin, long floorEra, boolean isLossPending, String metIncarnations, boolean isStartExpected) {
     Membership membership =
         Reflection.newProxy(
             Membership.class,
@@ -46,7 +47,7 @@ final class CleanShutdownTest {
                   case "listMemberIds", "listTargetIds" -> MEMBER_IDS;
                   case "getRetiredIds" -> Set.of();
                   case "getStoredPositions" -> Map.of();
-                  case "readFloor" -> new CommitFloor(POSITION, floorEra, 0);
+                  case "readFloor" -> new CommitFloor(POSITION, floorEra, isLossPending ? Long.MAX_VALUE : 0);
                   case "pollReplicas" -> Map.of(2, createStatus(ReplicaStatus.Phase.CURRENT));
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
