@@ -54,10 +54,10 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.storage.scan.TableReader;
+import dev.convoy.transport.ProcessTable;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -124,7 +124,8 @@ public final class ClusterNode implements Cluster {
             transport.getAdmission()::getTable);
     logVerifier = new ShardLogVerifier(config.dataDirectory(), transport);
     Evidence evidence = directory.readEvidence();
-    transport.getAdmission().open(directory.readProcesses(evidence.knowledge().clusterId()));
+    ProcessTable savedProcesses = directory.readProcesses(evidence.knowledge().clusterId());
+    transport.getAdmission().open(savedProcesses);
     topology =
         new TopologyCache(transport, directory.readTopology().orElse(seed), config.initialNodes());
     leaders = new LeaderClient(transport, this::listCandidateIds);
@@ -153,11 +154,9 @@ public final class ClusterNode implements Cluster {
             raftExecutor);
     host.loadSyncRecord();
     markFile = new MarkFile(syncRecordFile, history);
-    // Release 0.3.0 may have run on a directory of format 4 without updating the mark. A metadata
-    // member reports its sync record instead, which confirm-disks --force can override.
-    if (directory.getFormatVersion().isAtLeast(ClusterVersion.V5)
-        && !host.hasFiles(Topology.METADATA_GROUP_ID)) {
-      markFile.restoreMark();
+    // A metadata member reports its sync record instead, which confirm-disks --force can override.
+    if (!host.hasFiles(Topology.METADATA_GROUP_ID)) {
+      markFile.restoreMark(directory.getFormatVersion(), savedProcesses.processes().get(nodeId));
     }
     metadataService =
         new MetadataService(

@@ -34,6 +34,19 @@ final class KnownDiskIssueTest {
     }
   }
 
+  /** The mark of node 2 shows the commit, but does not name the last process of the backup. */
+  @Test
+  void servesOlderBackupOfFormat4BesideAMark() throws Exception {
+    try (TestCluster cluster = RestoredClusterTest.startSeparateNodes(directory)) {
+      Accounts accounts = RestoredClusterTest.rollBackToFormat4(cluster, true);
+      cluster.start(1, 2);
+      cluster.waitUntilUp();
+      Map<Long, Long> rows = accounts.read(2);
+
+      KnownIssues.expectFailure("N1", () -> assertThat(rows).hasSize(ROW_COUNT));
+    }
+  }
+
   @Test
   void servesOlderStateOfRebootedMachineBesideErasedDisk() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,6 +107,61 @@ final class RestoredClusterTest {
       cluster.stop(1);
       assertThat(accounts.read(3)).containsOnlyKeys(1L);
     }
+  }
+
+  @Test
+  void reportsTheLossAfterARestoreFromBeforeFinalization(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = startSeparateNodes(directory)) {
+      Accounts accounts = rollBackToFormat4(cluster, false);
+      cluster.start(1, 2);
+      TestCluster.waitUntil(
+          "a read reports the loss",
+          () ->
+              catchThrowable(() -> accounts.read(2)) instanceof SqlException failure
+                  && failure.getState() == SqlState.DATA_CORRUPTED);
+    }
+  }
+
+  /** The process without shared memory stands for release 0.3.0, which leaves the mark as it is. */
+  @Test
+  void ignoresAMarkThatAProcessOfFormat4HasNotUpdated(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = startSeparateNodes(directory)) {
+      Accounts accounts = rollBackToFormat4(cluster, false);
+      Path memory = cluster.getSharedMemoryDirectory(2);
+      Path hiddenMemory = Files.move(memory, directory.resolve("hidden"));
+      cluster.start(1, 2);
+      cluster.waitUntilUp();
+      cluster.stop(2);
+      cluster.clearSharedMemory(2);
+      Files.move(hiddenMemory, memory);
+      cluster.writeFormat4Identity(2);
+      cluster.start(2);
+      cluster.waitUntilUp();
+
+      assertThat(accounts.read(2)).isEmpty();
+    }
+  }
+
+  /**
+   * Leaves the nodes of {@link #startSeparateNodes} stopped, on a backup without the acknowledged
+   * rows. Node 1 has rebooted, and the directory of node 2 has format 4.
+   */
+  static Accounts rollBackToFormat4(TestCluster cluster, boolean isRebootedAfterBackup)
+      throws IOException {
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    backUpNodes(cluster, 1, 2);
+    if (isRebootedAfterBackup) {
+      cluster.stop(2);
+      cluster.clearSharedMemory(2);
+      cluster.start(2);
+      cluster.waitUntilUp();
+    }
+    accounts.commitInsert(2, 0, ROW_COUNT);
+    restoreNodes(cluster, 1, 2);
+    cluster.clearSharedMemory(1);
+    cluster.writeFormat4Identity(2);
+    return accounts;
   }
 
   @Test

@@ -166,7 +166,7 @@ final class TestCluster implements AutoCloseable {
     return directory.resolve("node" + nodeId);
   }
 
-  private Path getSharedMemoryDirectory(int nodeId) {
+  Path getSharedMemoryDirectory(int nodeId) {
     return directory.resolve("shared-memory" + nodeId);
   }
 
@@ -344,9 +344,7 @@ final class TestCluster implements AutoCloseable {
     int[] nodeIds = members.keySet().stream().mapToInt(Integer::intValue).toArray();
     stop(nodeIds);
     for (int nodeId : nodeIds) {
-      DurableFiles.writeFile(
-          getDirectory(nodeId).resolve("identity"),
-          RecordCodec.encode(new Identity(ClusterVersion.V4.number(), nodeId)));
+      writeFormat4Identity(nodeId);
     }
     eraseDisk(1);
     start(nodeIds);
@@ -359,6 +357,12 @@ final class TestCluster implements AutoCloseable {
       assertThat(readFormatVersion(getDirectory(nodeId).resolve("identity")))
           .isEqualTo(ClusterVersion.V4.number());
     }
+  }
+
+  void writeFormat4Identity(int nodeId) throws IOException {
+    DurableFiles.writeFile(
+        getDirectory(nodeId).resolve("identity"),
+        RecordCodec.encode(new Identity(ClusterVersion.V4.number(), nodeId)));
   }
 
   static int readFormatVersion(Path identityFile) {

@@ -34,7 +34,11 @@ final class CleanShutdownTest {
     "UNKNOWN, 0, false, 10, false"
   })
   void startsAShardWithoutAFenceOnlyIfNoLaterProcessCanHaveRunIt(
-      DiskOrigin origin, long floorEra, boolean isLossPending, String metIncarnations, boolean isStartExpected) {
+      DiskOrigin origin,
+      long floorEra,
+      boolean isLossPending,
+      String metIncarnations,
+      boolean isStartExpected) {
     Membership membership =
         Reflection.newProxy(
             Membership.class,
@@ -47,7 +51,8 @@ final class CleanShutdownTest {
                   case "listMemberIds", "listTargetIds" -> MEMBER_IDS;
                   case "getRetiredIds" -> Set.of();
                   case "getStoredPositions" -> Map.of();
-                  case "readFloor" -> new CommitFloor(POSITION, floorEra, isLossPending ? Long.MAX_VALUE : 0);
+                  case "readFloor" ->
+                      new CommitFloor(POSITION, floorEra, isLossPending ? Long.MAX_VALUE : 0);
                   case "pollReplicas" -> Map.of(2, createStatus(ReplicaStatus.Phase.CURRENT));
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
