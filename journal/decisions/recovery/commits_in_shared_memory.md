@@ -18,7 +18,7 @@ It stays in the record until that member passes its gate, so a start on an old d
 **Other nodes.** The mark is saved ten times a second. It names no removed node, so it cannot fence a restored one (erasure-1). A process merges it before its first write, so an old disk does not lower it (erasure-3).
 A node with an empty directory does not read it.
 
-**Release 0.3.0** cannot decode the longer record and reply, and does not update the mark (erasure-2). So the entry is recorded only from cluster version 5, and the mark is read only for a directory of format 5.
+**Release 0.3.0** cannot decode the longer record and reply, and does not update the mark (erasure-2). So the entry is recorded only from cluster version 5, and the mark counts for a directory of format 4 only if it [names that directory's last process](../../fixes/recovery/mark_ignored_for_format_4_replay-2.md).
 
 **Checked.** The simulation models both files. At `da27092b`, 200,000 schedules lost no write, and one had [a known outage](../../fixes/recovery/erased_voter_of_cancelled_move_simulation-3.md).
 Its generator still skips an old disk beside a lost one, so those schedules show that the rules raise no false report; `RestoredClusterTest` shows that they find the loss.

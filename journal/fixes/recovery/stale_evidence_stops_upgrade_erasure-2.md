@@ -8,6 +8,6 @@ Found by independent test, erasure-2.
 
 **Fix.** [The copy is removed](../../decisions/recovery/evidence_in_shared_memory.md).
 
-**Test.** The tester's script, which needs a build of 0.3.0. The suite has no test for it.
+**Test.** The tester's script, which needs a build of 0.3.0. `RestoredClusterTest.ignoresAMarkThatAProcessOfFormat4HasNotUpdated` covers the later mark file.
 
 **Cost.** N1 and N5 had their wider conditions again, until [a second attempt](../../decisions/recovery/commits_in_shared_memory.md).
