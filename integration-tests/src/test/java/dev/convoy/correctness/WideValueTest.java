@@ -88,6 +88,20 @@ final class WideValueTest {
   }
 
   @Test
+  void releasesTheMemoryOfFunctionsAfterEachIteration() throws SQLException {
+    try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
+      assertThat(
+              client.queryValue(
+                  """
+                  WITH RECURSIVE steps(n, size) AS (
+                    SELECT 1, 0 UNION ALL
+                    SELECT n + 1, octet_length(repeat(chr(65 + n % 20), 4000000)) FROM steps WHERE n < 150)
+                  SELECT sum(size) FROM steps"""))
+          .isEqualTo("596000000");
+    }
+  }
+
+  @Test
   void dividesBatchesOfLongConcatenations() throws SQLException {
     try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
       client.execute(

@@ -7,6 +7,7 @@ import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.operator.Spool;
 import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.ValueMemory;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import java.util.function.Function;
@@ -50,12 +51,18 @@ public final class RecursiveUnionOperator {
   }
 
   private @Nullable BatchSource runIteration() {
+    // The functions of an iteration would otherwise keep their reservations until the query ends.
+    Spool next = ValueMemory.callWithLimit(Long.MAX_VALUE, this::replaceWorkTable);
+    return next.getRowCount() == 0 ? null : next.openReader();
+  }
+
+  private Spool replaceWorkTable() {
     try (Spool previous = workTable;
         BatchSource rows =
             previous == null ? selectRows(initial, 0) : selectRows(createStep.apply(previous), 1)) {
       Spool next = new Spool(rows, types, context);
       workTable = next;
-      return next.getRowCount() == 0 ? null : next.openReader();
+      return next;
     }
   }
 
