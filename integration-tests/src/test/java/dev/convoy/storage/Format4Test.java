@@ -33,6 +33,11 @@ class Format4Test {
       PathUtils.deleteDirectory(cluster.getDataDirectory(1));
       extractDirectory("node", cluster.getDataDirectory(1));
       cluster.startNodes();
+      try (SqlClient client = cluster.connectAs(1, "convoy")) {
+        // Release 0.3.0 must parse a backup from before finalization, so no call has a signature.
+        assertThat(Format4Fixture.listDefinitions(client))
+            .containsExactlyElementsOf(Files.readAllLines(Format4Fixture.EXPECTED_DEFINITIONS));
+      }
       checkDatabase(cluster);
       try (SqlClient client = cluster.connectAs(1, "convoy")) {
         assertThat(client.queryValue("SELECT state FROM convoy.subscriptions"))
