@@ -70,6 +70,11 @@ final class DeferredValues {
     return output;
   }
 
+  /** Gives the columns of the {@code oldSource} the {@code newSource}. */
+  void replaceSource(DeferredValue oldSource, DeferredValue newSource) {
+    sources.replaceAll((_, source) -> source.equals(oldSource) ? newSource : source);
+  }
+
   /** Returns an expression for {@code value} that may be repeated. */
   Expression shareValue(Expression value) {
     if (!Expressions.isVolatile(value) && countNodes(value) <= MAX_REPEATED_NODE_COUNT) {

@@ -11,7 +11,6 @@ import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
-import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanCopier;
@@ -31,17 +30,12 @@ import java.util.function.Predicate;
 record GuardedSequenceCalls(BindingContext context) {
   static PlanNode guardCalls(BindingContext context, PlanNode plan) {
     return context.sequenceChangeCount > 0
-        ? new GuardedSequenceCalls(context).rewriteNode(plan, false)
+        ? new GuardedSequenceCalls(context).rewriteNode(plan)
         : plan;
   }
 
-  /** {@code isInCondition} is whether a condition reads the subqueries at the top of the node. */
-  private PlanNode rewriteNode(PlanNode node, boolean isInCondition) {
-    boolean passesCondition =
-        node instanceof Filter || node instanceof Join || (isInCondition && node instanceof Apply);
-    PlanNode rewritten =
-        node.withInputs(
-            node.getInputs().stream().map(input -> rewriteNode(input, passesCondition)).toList());
+  private PlanNode rewriteNode(PlanNode node) {
+    PlanNode rewritten = node.withInputs(node.getInputs().stream().map(this::rewriteNode).toList());
     if (!(rewritten instanceof Apply apply)
         || (apply.kind() != JoinKind.SINGLE && apply.kind() != JoinKind.MARK)) {
       return rewritten;
@@ -55,13 +49,7 @@ record GuardedSequenceCalls(BindingContext context) {
                   addGuard(apply.right(), apply.guard(), context.properties::isCorrelated)))
           : apply;
     }
-    // PostgreSQL tests a condition without columns once, before it reads any row. A correlated
-    // left input would make the subquery run for each of its bindings.
-    boolean mayBeUnread =
-        hasGuard
-            || !(isInCondition
-                || hasRow(apply.left())
-                || context.properties.isCorrelated(apply.left()));
+    boolean mayBeUnread = hasGuard || !hasRow(apply.left());
     return mayBeUnread && SequencePipeline.setsSequence(apply.right())
         ? guardUncorrelated(apply)
         : apply;
@@ -113,7 +101,7 @@ record GuardedSequenceCalls(BindingContext context) {
                         : part));
   }
 
-  private static boolean hasRow(PlanNode node) {
+  static boolean hasRow(PlanNode node) {
     return switch (node) {
       case Values values -> !values.rows().isEmpty();
       case Aggregate aggregate -> aggregate.keys().isEmpty();

@@ -142,12 +142,20 @@ final class InsertBinder {
       }
       rows.add(List.copyOf(row));
     }
-    if (rows.size() == 1 && rows.getFirst().stream().anyMatch(Expressions::usesSequence)) {
+    if (rows.size() == 1
+        && rows.getFirst().stream().anyMatch(context.deferredValues::containsSequenceCall)) {
       // The values are left unprojected, so that they and the defaults make their calls in the
       // order of the table's columns.
       PlanBuilder builder = PlanBuilder.createSingleRow(context);
       List<Expression> row =
-          rows.getFirst().stream().limit(columns.size()).map(builder::prepareExpression).toList();
+          rows.getFirst().stream()
+              .limit(columns.size())
+              .map(
+                  value ->
+                      context.deferredValues.containsSequenceCall(value)
+                          ? value
+                          : builder.prepareExpression(value))
+              .toList();
       return new Relation(
           builder.getPlan(), columns.stream().map(Column::name).toList(), row, List.of());
     }

@@ -182,6 +182,13 @@ final class PlanBuilder {
     return new DomainValues(context).copyDomain(prepare(expression, Constant.TRUE), expression);
   }
 
+  /** As {@link #prepareExpression}, and keeps the order of the sequence calls in {@code values}. */
+  List<Expression> prepareExpressions(List<Expression> values) {
+    return computeEarlierCalls(values, Constant.TRUE).stream()
+        .map(this::prepareExpression)
+        .toList();
+  }
+
   /**
    * As {@link #prepareExpression}, for an expression that is evaluated only where {@code guard} is
    * true.
@@ -204,19 +211,50 @@ final class PlanBuilder {
               expression,
               guard,
               operand -> new Coalesce(List.of(operand, Constant.TRUE)),
-              context.deferredValues::containsFailingValue);
-      case Or _ ->
-          prepareSequence(
-              expression,
-              guard,
-              PlanBuilder::createNotTrue,
-              context.deferredValues::containsFailingValue);
+              this::needsGuard);
+      case Or _ -> prepareSequence(expression, guard, PlanBuilder::createNotTrue, this::needsGuard);
       default -> {
         List<Expression> operands = expression.getOperands();
-        findReusedValues(operands).forEach(values -> prepareAll(values, guard));
-        yield expression.withOperands(prepareAll(operands, guard));
+        List<Expression> ordered = computeEarlierCalls(operands, guard);
+        findReusedValues(ordered).forEach(values -> prepareAll(values, guard));
+        yield expression.withOperands(prepareAll(ordered, guard));
       }
     };
+  }
+
+  private boolean needsGuard(Expression operand) {
+    return context.deferredValues.containsFailingValue(operand)
+        || (context.sequenceChangeCount > 0
+            && context.deferredValues.containsVolatileValue(operand));
+  }
+
+  /**
+   * A shared value is computed below the operator that reads it. So if it calls a sequence, the
+   * earlier {@code values} that do are replaced by columns, which are computed before it.
+   */
+  private List<Expression> computeEarlierCalls(List<Expression> values, Expression guard) {
+    int lastIndex = context.hasSequenceCall ? findLastIndex(values, this::lacksSequenceCall) : -1;
+    if (lastIndex <= 0) {
+      return values;
+    }
+    List<Expression> ordered = new ArrayList<>(values);
+    List<List<Column>> reusedValues = findReusedValues(values);
+    for (int index = 0; index < lastIndex; index++) {
+      Expression value = values.get(index);
+      if (context.deferredValues.containsSequenceCall(value)) {
+        prepareAll(reusedValues.get(index), guard);
+        ordered.set(
+            index,
+            new DomainValues(context)
+                .copyDomain(makeRepeatable(prepare(value, guard), guard), value));
+      }
+    }
+    return ordered;
+  }
+
+  private boolean lacksSequenceCall(Expression value) {
+    return context.deferredValues.getMissingColumns(value, columns).stream()
+        .anyMatch(context.deferredValues::containsSequenceCall);
   }
 
   private List<Expression> prepareAll(List<? extends Expression> values, Expression guard) {

@@ -117,11 +117,10 @@ final class QueryBinder {
         continue;
       }
       PlanBuilder builder = PlanBuilder.createSingleRow(context);
+      List<Expression> prepared = builder.prepareExpressions(row);
       List<Assignment> assignments =
           IntStream.range(0, row.size())
-              .mapToObj(
-                  index ->
-                      new Assignment(columns.get(index), builder.prepareExpression(row.get(index))))
+              .mapToObj(index -> new Assignment(columns.get(index), prepared.get(index)))
               .toList();
       branches.add(new Project(builder.getPlan(), assignments));
     }

@@ -200,10 +200,10 @@ final class SelectBinder {
     addLimit(List.copyOf(order), count, offset, query.withTies());
     // The remaining items are evaluated above the limit, so that their subqueries run only for the
     // rows returned.
+    List<Expression> prepared = builder.prepareExpressions(values.subList(0, itemCount));
     List<Expression> results =
         IntStream.range(0, itemCount)
-            .mapToObj(
-                index -> items.restoreCast(index, builder.prepareExpression(values.get(index))))
+            .mapToObj(index -> items.restoreCast(index, prepared.get(index)))
             .toList();
     return new Relation(builder.getPlan(), items.getNames(), results, List.copyOf(order));
   }

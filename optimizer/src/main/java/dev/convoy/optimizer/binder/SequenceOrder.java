@@ -2,14 +2,11 @@ package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.expression.Call;
-import dev.convoy.plan.expression.Case;
-import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.function.NodeActions;
@@ -24,23 +21,23 @@ import org.jspecify.annotations.Nullable;
  * evaluates all expressions for one row at a time, and Convoy one expression for a batch of rows.
  */
 final class SequenceOrder {
-  /**
-   * {@code sequenceName} is null if the call may use any sequence. {@code isConditional} is whether
-   * it is a setval in a branch.
-   */
-  private record SequenceCall(
-      String functionName, @Nullable String sequenceName, boolean isConditional) {
+  /** {@code sequenceName} is null if the call may use any sequence. */
+  record SequenceCall(String functionName, @Nullable String sequenceName) {
     boolean readsResultOf(SequenceCall other) {
       return (functionName.equals("currval") || functionName.equals("lastval"))
           && (other.functionName.equals("nextval") || other.functionName.equals("setval"))
           && mayShareSequence(other);
     }
 
-    boolean interrupts(SequenceCall other) {
-      return isConditional && other.functionName.equals("nextval") && mayShareSequence(other);
+    boolean isSetval() {
+      return functionName.equals("setval");
     }
 
-    private boolean mayShareSequence(SequenceCall other) {
+    boolean dependsOnOrder() {
+      return Set.of("nextval", "setval", "currval", "lastval").contains(functionName);
+    }
+
+    boolean mayShareSequence(SequenceCall other) {
       return sequenceName == null
           || other.sequenceName == null
           || sequenceName.equals(other.sequenceName);
@@ -50,20 +47,13 @@ final class SequenceOrder {
   private SequenceOrder() {}
 
   /**
-   * Raises 0A000 if {@code plan} reads a current value that it changes for each of several rows, or
-   * if only some of those rows call setval and the calls cannot run row by row.
+   * Raises 0A000 if {@code plan} reads a current value that it changes for each of several rows.
    */
   static void checkPlan(BindingContext context, PlanNode plan) {
     List<SequenceCall> calls = new ArrayList<>();
     List<SequenceCall> repeatedCalls = new ArrayList<>();
-    collectCalls(context, plan, false, false, calls, repeatedCalls);
+    collectCalls(context, plan, false, calls, repeatedCalls);
     checkCalls(calls, repeatedCalls);
-    Set<SequenceCall> distinctCalls = Set.copyOf(repeatedCalls);
-    if (distinctCalls.stream().anyMatch(call -> distinctCalls.stream().anyMatch(call::interrupts))
-        && !SequencePipeline.isPipeline(plan)) {
-      throw SqlException.createUnsupported(
-          "a conditional setval in another query level than nextval of its sequence");
-    }
   }
 
   /** As {@link #checkPlan}, for {@code values} that are evaluated for each row. */
@@ -86,10 +76,9 @@ final class SequenceOrder {
       BindingContext context,
       PlanNode node,
       boolean isRepeated,
-      boolean isGuarded,
       List<SequenceCall> calls,
       List<SequenceCall> repeatedCalls) {
-    List<SequenceCall> ownCalls = listCalls(NodeExpressions.getExpressions(node), isGuarded);
+    List<SequenceCall> ownCalls = listCalls(NodeExpressions.getExpressions(node));
     calls.addAll(ownCalls);
     if (!ownCalls.isEmpty()
         && (isRepeated
@@ -99,18 +88,11 @@ final class SequenceOrder {
     }
     if (node instanceof Apply apply) {
       boolean repeatsRight = isRepeated || mayHaveSeveralRows(context, apply.left());
-      collectCalls(context, apply.left(), isRepeated, isGuarded, calls, repeatedCalls);
-      collectCalls(
-          context,
-          apply.right(),
-          repeatsRight,
-          isGuarded || !apply.guard().equals(Constant.TRUE),
-          calls,
-          repeatedCalls);
+      collectCalls(context, apply.left(), isRepeated, calls, repeatedCalls);
+      collectCalls(context, apply.right(), repeatsRight, calls, repeatedCalls);
     } else {
       node.getInputs()
-          .forEach(
-              input -> collectCalls(context, input, isRepeated, isGuarded, calls, repeatedCalls));
+          .forEach(input -> collectCalls(context, input, isRepeated, calls, repeatedCalls));
     }
   }
 
@@ -157,30 +139,26 @@ final class SequenceOrder {
     return true;
   }
 
-  private static List<SequenceCall> listCalls(Collection<Expression> expressions) {
-    return listCalls(expressions, false);
+  /** Returns null unless {@code expression} itself is the call of a sequence function. */
+  static @Nullable SequenceCall findCall(Expression expression) {
+    return expression instanceof Call call
+            && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME)
+        ? new SequenceCall(
+            call.arguments().get(1) instanceof Constant(_, String name) ? name : "",
+            call.arguments().get(2) instanceof Constant(_, String name) && !name.isEmpty()
+                ? name
+                : null)
+        : null;
   }
 
-  private static List<SequenceCall> listCalls(
-      Collection<Expression> expressions, boolean isInBranch) {
+  static List<SequenceCall> listCalls(Collection<Expression> expressions) {
     List<SequenceCall> calls = new ArrayList<>();
     for (Expression expression : expressions) {
-      if (expression instanceof Call call
-          && call.function().name().equals(NodeActions.SEQUENCE_FUNCTION_NAME)) {
-        String functionName =
-            call.arguments().get(1) instanceof Constant(_, String name) ? name : "";
-        calls.add(
-            new SequenceCall(
-                functionName,
-                call.arguments().get(2) instanceof Constant(_, String name) && !name.isEmpty()
-                    ? name
-                    : null,
-                isInBranch && functionName.equals("setval")));
+      SequenceCall call = findCall(expression);
+      if (call != null) {
+        calls.add(call);
       }
-      calls.addAll(
-          listCalls(
-              expression.getOperands(),
-              isInBranch || expression instanceof Case || expression instanceof Coalesce));
+      calls.addAll(listCalls(expression.getOperands()));
     }
     return calls;
   }

@@ -146,7 +146,7 @@ final class WriteBinder {
 
   /** Returns columns of exactly the table's types that hold {@code values}. */
   List<Column> computeRow(PlanBuilder builder, List<Expression> values) {
-    List<Expression> prepared = values.stream().map(builder::prepareExpression).toList();
+    List<Expression> prepared = builder.prepareExpressions(values);
     List<Column> row = new ArrayList<>();
     for (ColumnDescriptor descriptor : table.columns()) {
       Expression value = prepared.get(row.size());
@@ -198,13 +198,19 @@ final class WriteBinder {
             values.stream()
                 .map(value -> value instanceof Column column ? column.name() : "shard_key")
                 .toList());
-    for (Expression value : items.bindValues(true)) {
-      values.add(
-          builder.prepareExpression(
-              isWritten == null
-                  ? value
-                  : PlanBuilder.createGuarded(isWritten, context.resolveUnknown(value))));
-      values.set(values.size() - 1, new DomainValues(context).copyDomain(values.getLast(), value));
+    List<Expression> returned = items.bindValues(true);
+    List<Expression> prepared =
+        builder.prepareExpressions(
+            returned.stream()
+                .map(
+                    value ->
+                        isWritten == null
+                            ? value
+                            : PlanBuilder.createGuarded(isWritten, context.resolveUnknown(value)))
+                .toList());
+    for (int index = 0; index < returned.size(); index++) {
+      Expression value = returned.get(index);
+      values.add(new DomainValues(context).copyDomain(prepared.get(index), value));
       if (insertedRow.contains(value)) {
         context.declaredValues.add(values.getLast());
       }

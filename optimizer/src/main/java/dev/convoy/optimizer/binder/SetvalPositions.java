@@ -1,0 +1,311 @@
+package dev.convoy.optimizer.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.optimizer.binder.SequenceOrder.SequenceCall;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.SequencePipeline;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.With;
+import dev.convoy.types.SqlException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The rule for setval, which no rollback undoes: a bound statement raises 0A000 unless the number
+ * of its calls, and their order among the other calls of the sequence, are the same in every plan.
+ */
+final class SetvalPositions {
+  /** When the calls of an input are made, relative to the rows that it returns. */
+  private enum Timing {
+    BEFORE_FIRST_ROW,
+    ROW_BY_ROW,
+    UNKNOWN
+  }
+
+  /**
+   * A call of {@code node}, as an operator above it sees it. If {@code subqueryResults} is not
+   * empty, {@code timing} holds only for the expressions that read one of them. {@code isNested} is
+   * whether a subquery expression or a WITH query lies in between.
+   */
+  private record CallSite(
+      SequenceCall call,
+      PlanNode node,
+      Timing timing,
+      List<Column> subqueryResults,
+      boolean isNested) {
+    CallSite withTiming(Timing newTiming) {
+      return new CallSite(call, node, newTiming, subqueryResults, isNested);
+    }
+
+    CallSite nestIn(List<Column> results) {
+      return new CallSite(call, node, timing, results, true);
+    }
+  }
+
+  private final BindingContext context;
+  private final boolean isPipeline;
+  private final Map<Integer, List<CallSite>> sitesBySpoolId = new HashMap<>();
+
+  private final Map<Integer, PlanNode> producersBySpoolId = new HashMap<>();
+
+  private SetvalPositions(BindingContext context, PlanNode plan) {
+    this.context = context;
+    isPipeline = SequencePipeline.isPipeline(plan);
+  }
+
+  static void checkPlan(BindingContext context, PlanNode plan) {
+    if (SequencePipeline.setsSequence(plan)) {
+      var _ = new SetvalPositions(context, plan).checkNode(plan);
+    }
+  }
+
+  /** Returns the calls of {@code node} and its inputs. */
+  private List<CallSite> checkNode(PlanNode node) {
+    if (node instanceof With with) {
+      producersBySpoolId.put(with.spoolId(), with.producer());
+      sitesBySpoolId.put(with.spoolId(), checkNode(with.producer()));
+      return checkNode(with.body());
+    }
+    if (node instanceof SpoolScan scan) {
+      return sitesBySpoolId.getOrDefault(scan.spoolId(), List.of()).stream()
+          .map(site -> passSite(scan, false, site).nestIn(site.subqueryResults()))
+          .toList();
+    }
+    List<CallSite> sites = new ArrayList<>();
+    List<PlanNode> inputs = node.getInputs();
+    for (int index = 0; index < inputs.size(); index++) {
+      List<CallSite> earlierSites = List.copyOf(sites);
+      for (CallSite site : checkNode(inputs.get(index))) {
+        if (site.call().isSetval() && !hasFixedCallCount(node, index == 0, site)) {
+          throw SqlException.createUnsupported(
+              "setval in a part of the statement that may be evaluated for other rows than it"
+                  + " returns");
+        }
+        if (earlierSites.stream().anyMatch(other -> conflicts(site.call(), other.call()))) {
+          throw createOrderFailure();
+        }
+        sites.add(passSite(node, index == 0, site));
+      }
+    }
+    List<Expression> expressions = NodeExpressions.getExpressions(node);
+    expressions.forEach(expression -> checkOrder(expression, Set.of(), sites));
+    sites.replaceAll(site -> markRead(node, site));
+    boolean isRepeated =
+        (node instanceof Values values && values.rows().size() > 1)
+            || !inputs.stream().allMatch(this::hasAtMostOneRow);
+    for (SequenceCall call : Set.copyOf(SequenceOrder.listCalls(expressions))) {
+      sites.add(
+          new CallSite(
+              call,
+              node,
+              isRepeated ? Timing.ROW_BY_ROW : Timing.BEFORE_FIRST_ROW,
+              List.of(),
+              false));
+    }
+    return sites;
+  }
+
+  /**
+   * Returns whether {@code reader} evaluates the input with {@code site} whole, or {@link
+   * GuardedSequenceCalls} can omit the calls that it does not need.
+   */
+  private boolean hasFixedCallCount(PlanNode reader, boolean isFirstInput, CallSite site) {
+    return switch (reader) {
+      case Project _, Sort _, Aggregate _, Window _, Expand _, UnionAll _ -> true;
+      case Limit limit -> readsWholeInput(limit);
+      case Apply apply when isSubquery(apply) -> isFirstInput || canGuardCall(apply, site);
+      case Apply apply -> apply.condition().equals(Constant.TRUE) && isFixedJoin(apply, site);
+      case Join join ->
+          join.condition().equals(Constant.TRUE)
+              && join.kind() == JoinKind.INNER
+              && hasOneRow(isFirstInput ? join.right() : join.left());
+      case Filter filter -> precedesLateralCall(filter);
+      default -> false;
+    };
+  }
+
+  /** Like PostgreSQL, the optimizer moves a condition on the left input below a lateral join. */
+  private static boolean precedesLateralCall(Filter filter) {
+    return filter.input() instanceof Apply apply
+        && !isSubquery(apply)
+        && !SequencePipeline.setsSequence(apply.left())
+        && !Expressions.isVolatile(filter.predicate())
+        && apply.left().getOutputColumns().containsAll(Expressions.getColumns(filter.predicate()));
+  }
+
+  private boolean isFixedJoin(Apply apply, CallSite site) {
+    return hasOneRow(apply.left())
+        || (!site.isNested() && context.properties.isCorrelated(site.node()));
+  }
+
+  private boolean canGuardCall(Apply apply, CallSite site) {
+    if (apply.kind() == JoinKind.MARK) {
+      return false;
+    }
+    if (apply.guard().equals(Constant.TRUE) && hasOneRow(apply.left())) {
+      return true;
+    }
+    return !site.isNested()
+        && (!context.properties.isCorrelated(apply.right())
+            || context.properties.isCorrelated(site.node()));
+  }
+
+  private boolean readsWholeInput(Limit limit) {
+    if (!(limit.count() instanceof Constant(_, Object count))) {
+      return false;
+    }
+    if (count == null || count.equals(Long.MAX_VALUE)) {
+      return true;
+    }
+    PlanNode source = limit.input();
+    while (source instanceof Project project) {
+      source = project.input();
+    }
+    // SelectBinder limits the rows that OFFSET skips and those that it returns together.
+    return (Long) count > 0
+        && (hasAtMostOneRow(limit.input())
+            || (source instanceof Limit inner
+                && inner.count() instanceof Constant(_, Long innerCount)
+                && limit.offset() instanceof Constant(_, Long offset)
+                && innerCount - offset <= (Long) count));
+  }
+
+  /** Returns the {@code site} of an input as the operators above {@code reader} see it. */
+  private CallSite passSite(PlanNode reader, boolean isFirstInput, CallSite site) {
+    boolean isFinished = site.timing() == Timing.BEFORE_FIRST_ROW;
+    return switch (reader) {
+      case Project _, Filter _, Expand _ -> site;
+      case Aggregate aggregate when aggregate.keys().isEmpty() ->
+          new CallSite(
+              site.call(), site.node(), Timing.BEFORE_FIRST_ROW, List.of(), site.isNested());
+      case Apply apply when !isFirstInput -> {
+        boolean dependsOnRow =
+            (context.properties.isCorrelated(apply.right()) || !apply.guard().equals(Constant.TRUE))
+                && !hasAtMostOneRow(apply.left());
+        CallSite passed = isFinished && !dependsOnRow ? site : site.withTiming(Timing.UNKNOWN);
+        yield isSubquery(apply)
+            ? passed.nestIn(
+                apply.mark() == null
+                    ? apply.right().getOutputColumns()
+                    : List.of(apply.mark().output()))
+            : passed;
+      }
+      case UnionAll _ -> site.withTiming(Timing.UNKNOWN);
+      default -> isFinished ? site : site.withTiming(Timing.UNKNOWN);
+    };
+  }
+
+  /** A subquery has run once an operator other than a projection of columns has read its result. */
+  private static CallSite markRead(PlanNode reader, CallSite site) {
+    boolean isRead =
+        NodeExpressions.getExpressions(reader).stream()
+                .filter(expression -> !(expression instanceof Column) || reader instanceof Filter)
+                .anyMatch(
+                    expression ->
+                        !Collections.disjoint(
+                            Expressions.getColumns(expression), site.subqueryResults()))
+            || Collections.disjoint(reader.getOutputColumns(), site.subqueryResults());
+    return site.isNested() && isRead ? site.nestIn(List.of()) : site;
+  }
+
+  /**
+   * Checks that the calls in {@code expression} follow the {@code inputSites} of their sequences.
+   * {@code earlierColumns} are read by the conditions around {@code expression}.
+   */
+  private void checkOrder(
+      Expression expression, Set<Column> earlierColumns, List<CallSite> inputSites) {
+    if (!Expressions.usesSequence(expression)) {
+      return;
+    }
+    boolean isOrdered =
+        expression instanceof Case
+            || expression instanceof Coalesce
+            || expression instanceof And
+            || expression instanceof Or;
+    Set<Column> readColumns = new HashSet<>(earlierColumns);
+    List<Expression> operands = expression.getOperands();
+    for (int index = 0; index < operands.size(); index++) {
+      checkOrder(operands.get(index), isOrdered ? readColumns : earlierColumns, inputSites);
+      boolean isBranch = expression instanceof Case && index % 2 == 1;
+      if (!isBranch) {
+        Expressions.collectColumns(operands.get(index), readColumns);
+      }
+    }
+    SequenceCall call = SequenceOrder.findCall(expression);
+    for (CallSite site : inputSites) {
+      if (call != null && conflicts(call, site.call()) && !precedesCall(site, readColumns)) {
+        throw createOrderFailure();
+      }
+    }
+  }
+
+  private boolean precedesCall(CallSite site, Set<Column> readColumns) {
+    return switch (site.timing()) {
+      case BEFORE_FIRST_ROW ->
+          site.subqueryResults().isEmpty()
+              || !Collections.disjoint(site.subqueryResults(), readColumns);
+      case ROW_BY_ROW -> isPipeline;
+      case UNKNOWN -> false;
+    };
+  }
+
+  /** Calls of setval with computed names are taken to set different sequences, as scripts do. */
+  private static boolean conflicts(SequenceCall first, SequenceCall second) {
+    if (first.isSetval() && second.isSetval()) {
+      return first.sequenceName() != null && first.equals(second);
+    }
+    return (first.isSetval() || second.isSetval())
+        && first.dependsOnOrder()
+        && second.dependsOnOrder()
+        && first.mayShareSequence(second);
+  }
+
+  private static boolean isSubquery(Apply apply) {
+    return apply.kind() == JoinKind.SINGLE || apply.kind() == JoinKind.MARK;
+  }
+
+  private boolean hasOneRow(PlanNode node) {
+    return node instanceof SpoolScan scan && producersBySpoolId.containsKey(scan.spoolId())
+        ? hasOneRow(requireNonNull(producersBySpoolId.get(scan.spoolId())))
+        : node instanceof Join join && join.kind() == JoinKind.INNER
+            ? join.condition().equals(Constant.TRUE)
+                && join.getInputs().stream().allMatch(this::hasOneRow)
+            : GuardedSequenceCalls.hasRow(node) && hasAtMostOneRow(node);
+  }
+
+  private boolean hasAtMostOneRow(PlanNode node) {
+    return context.properties.isUnique(node, Set.of());
+  }
+
+  private static SqlException createOrderFailure() {
+    return SqlException.createUnsupported(
+        "setval in another query level than another call of its sequence");
+  }
+}
