@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -37,7 +38,7 @@ final class Parameters {
   /** The references that have been given a type, by identity. */
   private final Set<Column> typedReferences = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private final List<Cast> deferredAssignments = new ArrayList<>();
+  private final List<DeferredAssignment> deferredAssignments = new ArrayList<>();
 
   /** By index, the domain to which each untyped placeholder is cast. */
   private final Map<Integer, ColumnDescriptor> inferredDomains = new HashMap<>();
@@ -187,23 +188,37 @@ final class Parameters {
   }
 
   /**
-   * Returns whether the assignment of {@code value} to a column of {@code type} is deferred until
-   * {@link #completeAssignments}. PostgreSQL converts the values of a row after it has read all.
+   * Returns whether the assignment of {@code value} to {@code target} is deferred until {@link
+   * #completeAssignments}. PostgreSQL converts the values of a row after it has read all.
    */
-  boolean deferAssignment(Expression value, SqlType type) {
+  boolean deferAssignment(Expression value, ColumnDescriptor target) {
     boolean isDeferred =
         isOrderedInference
             && value instanceof Column column
             && column.id() < 0
             && column.type().kind() == TypeKind.UNKNOWN;
     if (isDeferred) {
-      deferredAssignments.add(new Cast(value, type, false));
+      deferredAssignments.add(new DeferredAssignment((Column) value, target));
     }
     return isDeferred;
   }
 
+  private record DeferredAssignment(Column placeholder, ColumnDescriptor target) {}
+
+  /** A parameter gets the domain of its columns, unless the row also uses it as another type. */
   void completeAssignments() {
-    deferredAssignments.forEach(this::inferTypes);
+    for (DeferredAssignment assignment : deferredAssignments) {
+      int number = -assignment.placeholder().id();
+      ColumnDescriptor target = assignment.target();
+      if (target.domainId() != null
+          && types.get(number - 1).kind() == TypeKind.UNKNOWN
+          && deferredAssignments.stream()
+              .filter(other -> other.placeholder().id() == -number)
+              .allMatch(other -> Objects.equals(other.target().domainId(), target.domainId()))) {
+        recordDomain(number, target);
+      }
+      inferTypes(new Cast(assignment.placeholder(), target.type(), false));
+    }
     deferredAssignments.clear();
   }
 

@@ -15,7 +15,6 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.SequenceCheck;
 import dev.convoy.types.function.TypeCoercion;
@@ -56,9 +55,9 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
       return bindDefault(ordinal);
     }
     Expression value = expressions.bindTerm(term);
-    SqlType type = descriptor.columns().get(ordinal).type();
-    return context.parameters.deferAssignment(value, type)
-        ? new Constant(type, null)
+    ColumnDescriptor column = descriptor.columns().get(ordinal);
+    return context.parameters.deferAssignment(value, column)
+        ? new Constant(column.type(), null)
         : assignValue(ordinal, value);
   }
 
