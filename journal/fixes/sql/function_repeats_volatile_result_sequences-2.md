@@ -10,6 +10,6 @@ Found by the developer, in a comparison with PostgreSQL 15 around closing-3.
 A set-returning function in a select list gets a correlation with the caller's row.
 Extending the refusal was rejected, since such a function was right for a single row.
 
-**Test.** `volatile_function_results.slt`, which failed without the fix.
+**Test.** `function_sequence_calls.slt`, which failed without the fix.
 
 **Cost.** One evaluation for each row in place of one in all. Not measured.
