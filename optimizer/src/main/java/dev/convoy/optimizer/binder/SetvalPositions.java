@@ -71,6 +71,7 @@ final class SetvalPositions {
 
   private final BindingContext context;
   private final boolean isPipeline;
+  private final boolean hasOrder;
   private final Map<Integer, List<CallSite>> sitesBySpoolId = new HashMap<>();
 
   private final Map<Integer, PlanNode> producersBySpoolId = new HashMap<>();
@@ -78,6 +79,7 @@ final class SetvalPositions {
   private SetvalPositions(BindingContext context, PlanNode plan) {
     this.context = context;
     isPipeline = SequencePipeline.isPipeline(plan);
+    hasOrder = containsOrder(plan);
   }
 
   static void checkPlan(BindingContext context, PlanNode plan) {
@@ -161,8 +163,7 @@ final class SetvalPositions {
   }
 
   private boolean isFixedJoin(Apply apply, CallSite site) {
-    return hasOneRow(apply.left())
-        || (!site.isNested() && context.properties.isCorrelated(site.node()));
+    return hasOneRow(apply.left()) || (!site.isNested() && canCallForEachRow(apply, site));
   }
 
   private boolean canGuardCall(Apply apply, CallSite site) {
@@ -173,8 +174,13 @@ final class SetvalPositions {
       return true;
     }
     return !site.isNested()
-        && (!context.properties.isCorrelated(apply.right())
-            || context.properties.isCorrelated(site.node()));
+        && (!context.properties.isCorrelated(apply.right()) || canCallForEachRow(apply, site));
+  }
+
+  /** The right input runs for its bindings in any order, and the last call decides the position. */
+  private boolean canCallForEachRow(Apply apply, CallSite site) {
+    return context.properties.isCorrelated(site.node())
+        && (!hasOrder || site.call().sequenceName() == null || hasAtMostOneRow(apply.left()));
   }
 
   private boolean readsWholeInput(Limit limit) {
@@ -292,12 +298,20 @@ final class SetvalPositions {
   }
 
   private boolean hasOneRow(PlanNode node) {
-    return node instanceof SpoolScan scan && producersBySpoolId.containsKey(scan.spoolId())
-        ? hasOneRow(requireNonNull(producersBySpoolId.get(scan.spoolId())))
-        : node instanceof Join join && join.kind() == JoinKind.INNER
-            ? join.condition().equals(Constant.TRUE)
-                && join.getInputs().stream().allMatch(this::hasOneRow)
-            : GuardedSequenceCalls.hasRow(node) && hasAtMostOneRow(node);
+    return switch (node) {
+      case SpoolScan scan when producersBySpoolId.containsKey(scan.spoolId()) ->
+          hasOneRow(requireNonNull(producersBySpoolId.get(scan.spoolId())));
+      case Join join when join.kind() == JoinKind.INNER ->
+          join.condition().equals(Constant.TRUE)
+              && join.getInputs().stream().allMatch(this::hasOneRow);
+      default -> GuardedSequenceCalls.hasRow(node) && hasAtMostOneRow(node);
+    };
+  }
+
+  private static boolean containsOrder(PlanNode node) {
+    return node instanceof Sort
+        || (node instanceof Limit limit && !limit.order().isEmpty())
+        || node.getInputs().stream().anyMatch(SetvalPositions::containsOrder);
   }
 
   private boolean hasAtMostOneRow(PlanNode node) {
