@@ -68,27 +68,14 @@ record FunctionInliner(Scope scope) {
     Query query = parseBody(function);
     Term term = function.returnsSet() ? null : findPlainTerm(query);
     Expression value =
-        bindBody(
-            call,
-            body -> {
-              if (term != null) {
-                return bindPlainTerm(call, body, term);
-              }
-              Relation rows = bindUnprojectedRows(call, body, query);
-              VolatileResults results = new VolatileResults(context, rows);
-              if (function.returnsSet()) {
-                return body.enterClause(Clause.VALUES)
-                    .collectArray(projectResults(function, results.correlateRows()));
-              }
-              return results.isVolatile()
-                  ? new DomainValues(context)
-                      .withDomain(results.hoistValue(), function.results().getFirst())
-                  : context
-                      .deferredValues
-                      .addSingleRowSubquery(
-                          projectResults(function, rows).createUnorderedPlan(context))
-                      .getFirst();
-            });
+        new VolatileSubqueries(context, call)
+            .separateCalls(
+                bindBody(
+                    call,
+                    body ->
+                        term == null
+                            ? bindQueryValue(call, body, query)
+                            : bindPlainTerm(call, body, term)));
     Expression guard = context.factory.foldConstants(call.createGuard());
     Expression result =
         guard.equals(Constant.TRUE) ? value : PlanBuilder.createGuarded(guard, value);
@@ -96,6 +83,14 @@ record FunctionInliner(Scope scope) {
     return required.isEmpty() || guard.equals(Constant.FALSE)
         ? result
         : PlanBuilder.createGuarded(SideEffects.createReadCondition(context, required), result);
+  }
+
+  private Expression bindQueryValue(FunctionInvocation call, Scope body, Query query) {
+    BindingContext context = scope.context();
+    Relation rows = bindRows(call, body, query);
+    return call.function().returnsSet()
+        ? body.enterClause(Clause.VALUES).collectArray(rows)
+        : context.deferredValues.addSingleRowSubquery(rows.createUnorderedPlan(context)).getFirst();
   }
 
   /**
@@ -260,10 +255,6 @@ record FunctionInliner(Scope scope) {
   }
 
   private Relation bindRows(FunctionInvocation call, Scope body, Query query) {
-    return projectResults(call.function(), bindUnprojectedRows(call, body, query));
-  }
-
-  private Relation bindUnprojectedRows(FunctionInvocation call, Scope body, Query query) {
     BindingContext context = scope.context();
     FunctionDescriptor function = call.function();
     Relation rows = QueryBinder.bindQuery(body, query);
@@ -290,26 +281,21 @@ record FunctionInliner(Scope scope) {
                     false)
                 : rows.plan());
     builder.addFilter(call.createGuard());
-    return rows.withPlan(builder.getPlan())
-        .withValues(
-            IntStream.range(0, rows.values().size())
-                .mapToObj(index -> convertResult(call, rows.values().get(index), index))
-                .toList());
-  }
-
-  private Relation projectResults(FunctionDescriptor function, Relation rows) {
-    BindingContext context = scope.context();
-    PlanBuilder builder = new PlanBuilder(context, rows.plan());
+    if (function.returnsSet() || function.results().size() > 1) {
+      new VolatileSubqueries(context, call).correlateRows(builder, rows.values());
+    }
     List<Expression> values =
         IntStream.range(0, rows.values().size())
             .mapToObj(
                 index ->
                     new DomainValues(context)
                         .withDomain(
-                            builder.prepareExpression(rows.values().get(index)),
+                            builder.prepareExpression(
+                                convertResult(call, rows.values().get(index), index)),
                             function.results().get(index)))
             .toList();
-    return rows.withPlan(builder.getPlan()).withValues(values).projectValues(context);
+    Relation results = rows.withPlan(builder.getPlan()).withValues(values);
+    return (function.returnsSet() ? results : results.removeOrder()).projectValues(context);
   }
 
   private Expression convertResult(FunctionInvocation call, Expression value, int index) {
