@@ -1,12 +1,14 @@
-# sequences-3: the `setval` of a subquery runs out of order
+# sequences-3: the `setval` of a subquery ran out of order
 
-Open. Found by the developer, in a comparison with PostgreSQL 15 around closing-3.
+Found by the developer, in a comparison with PostgreSQL 15 around closing-3.
 
-**Symptom.** `INSERT ... VALUES (1, (SELECT setval('s', 100))), (2, nextval('s'))` stores 1 in the second row, where PostgreSQL stores 101.
-`SELECT nextval('s'), (SELECT setval('s', 100))` over several rows calls `setval` first. A `WITH` query calls it even if only an untaken branch reads it.
+**Symptom.** `INSERT ... VALUES (1, (SELECT setval('s', 100))), (2, nextval('s'))` stored 1 in the second row, where PostgreSQL stores 101.
+`SELECT nextval('s'), (SELECT setval('s', 100))` over several rows called `setval` first. A `WITH` query called it even if only an untaken branch read it.
 
 **Cause.** A subquery is another branch of the plan. PostgreSQL evaluates it when a row first needs its value.
 
-**Tried.** The fixes of closing-3 and sequences-1 order the calls of one chain of operators, and omit those of unevaluated subquery expressions. They do not order branches, and nothing further was tried.
+**Fix.** These statements raise 0A000 before their first call, by [the rule for `setval`](../../decisions/catalog/positions_of_setval.md).
 
-**Test.** `known-issues/sequences-3_setval_in_subquery_of_values.slt`.
+**Test.** `setval_order.slt` and `guarded_sequence_calls.slt`. The previous build ran each of the refused statements.
+
+**Cost.** Some refused statements had the right result. The time of the check is not measured.

@@ -10,7 +10,7 @@ So did a subquery in `COALESCE`, in the select list of a query without rows, and
 **Fix.** `GuardedSequenceCalls` puts the guard around the calls themselves, so no rewrite can lose it. An uncorrelated subquery with `setval` first counts the rows that reach it.
 Retaining the guard in the optimizer was not enough, since an uncorrelated subquery has no domain to restrict.
 
-The order of a subquery's calls, and an unread `WITH` query, remain [open](setval_in_subquery_out_of_order_sequences-3.md).
+The order of a subquery's calls, and an unread `WITH` query, are [sequences-3](setval_in_subquery_out_of_order_sequences-3.md).
 
 **Test.** `guarded_sequence_calls.slt`, which failed without the fix.
 

@@ -6,7 +6,7 @@ Found by the developer, in a comparison with PostgreSQL 15 around closing-3.
 
 **Cause.** A body that is a query becomes a subquery, which runs once unless an argument correlates it. The refusal of volatile bodies read only their plan, which does not yet have the select list.
 
-**Fix.** `VolatileResults` moves a scalar function's volatile result to the caller, and leaves the rest of the body in the subquery. The calls then follow the caller's rows and branches.
+**Fix.** `VolatileSubqueries` moves a scalar function's volatile result to the caller, and leaves the rest of the body in the subquery. The calls then follow the caller's rows and branches.
 A set-returning function in a select list gets a correlation with the caller's row.
 Extending the refusal was rejected, since such a function was right for a single row.
 
