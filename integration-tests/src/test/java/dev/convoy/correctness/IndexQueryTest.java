@@ -63,9 +63,11 @@ class IndexQueryTest {
     String sql =
         "SELECT count(*) FROM advised s WHERE amount > ? * (SELECT avg(amount) FROM advised WHERE k = s.k)";
     String suggestions = " FROM convoy.index_suggestions WHERE table_name = 'advised'";
-    try (Connection analyst = TestCluster.getShared().connect(1);
+    // Only the 50 slowest statements count, and a shared cluster has those of other tests.
+    try (TestCluster cluster = new TestCluster(3, 8);
+        Connection analyst = cluster.connect(1);
         PreparedStatement query = analyst.prepareStatement(sql);
-        SqlClient administrator = new SqlClient(TestCluster.getShared().connect(2))) {
+        SqlClient administrator = new SqlClient(cluster.connect(2))) {
       administrator.execute(
           "CREATE TABLE advised AS SELECT n AS id, n % 50000 AS k, n % 97 AS amount, 0 AS unused FROM generate_series(1, 500000) n");
       administrator.execute("ANALYZE advised");
