@@ -115,6 +115,7 @@
 - [Real OID types, and where their names come from](catalog/oid_types_and_object_names.md)
 - [An OID is not reused](catalog/oids_are_not_reused.md)
 - [One catalog for a statement under REPEATABLE READ](catalog/one_catalog_for_a_statement.md)
+- [Where a statement may call `setval`](catalog/positions_of_setval.md)
 - [Table privileges and role limits](catalog/privileges.md)
 - [Where a call of a sequence function is checked](catalog/privileges_of_sequence_calls.md)
 - [References of stored definitions by id](catalog/references_by_id.md)

@@ -84,6 +84,7 @@
 - [values-5: a window over wide rows failed instead of spilling](execution/pages_of_wide_rows_values-5.md)
 - [K56: a frequent key failed some range joins with 53200](execution/range_joins_on_oversized_keys_K56.md)
 - [optimizer-3: sequence functions made a request for each row](execution/requests_of_sequences_optimizer-3.md)
+- [memory-1: a recursive query ran out of memory that it no longer used](execution/reservations_of_each_iteration_memory-1.md)
 - [K57: one worker does most of the work of some queries](execution/single_worker_K57.md)
 - [disks-5: a flipped bit in a spill file changed a result](execution/spill_file_checksum_disks-5.md)
 - [dialect-7: `unnest` of an array column takes quadratic time](execution/unnest_of_long_arrays_dialect-7.md)
@@ -249,12 +250,16 @@
 - [operator-15: rows with a lost enum label took the next added one](recovery/lost_enum_label_operator-15.md)
 - [runbook-11: the loss of the metadata log lowered the cluster version](recovery/lost_log_lowered_version_runbook-11.md)
 - [survivors-5: accept-data-loss emptied a rewritten table (partly open)](recovery/lost_rewrite_survivors-5.md)
+- [replay-2: a data node ignored its mark after a restore from before finalization](recovery/mark_ignored_for_format_4_replay-2.md)
+- [replay-6: a node that returned to its former machine stopped a restored cluster](recovery/mark_on_former_machine_replay-6.md)
 - [ledger-4: a deleted segment of a running replica stopped the truncation of its log](recovery/missing_mapped_segment_ledger-4.md)
 - [ledger-2: accept-data-loss committed a prefix of a transaction](recovery/partial_commit_after_loss_ledger-2.md)
 - [ledger-7: after a loss of metadata, an index was rebuilt from a lagging replica](recovery/read_before_loss_entry_ledger-7.md)
 - [N29: a repair deleted the last intact copy of a segment](recovery/repair_deletes_last_segment_N29.md)
 - [recover-3, recover-1, recover-5: the repair of a corrupt snapshot lost writes, or never ended](recovery/repair_of_corrupt_snapshots_recover-3.md)
 - [recover-6: thousands of calls of `confirm-disks` made every later write fail](recovery/repeated_confirmations_recover-6.md)
+- [replay-1, replay-3: a second restore of one backup repeated the era of the first](recovery/repeated_era_replay-1.md)
+- [Shards repeated their terms after a restore of volume images](recovery/repeated_shard_terms_after_image_restore.md)
 - [snapshot-2: the files of a replaced snapshot were sent unchecked](recovery/replaced_snapshot_snapshot-2.md)
 - [K31: a replica never caught up](recovery/replica_never_caught_up_K31.md)
 - [operator-14: a resharding dropped the rows of a table whose first commits were lost](recovery/reshard_after_loss_drops_rows_operator-14.md)
@@ -326,6 +331,7 @@
 ## Catalog
 
 - [`ALTER TABLE` ran its actions in the written order](catalog/alter_table_action_order.md)
+- [binding-1: a sequence call in an argument ran before the earlier calls of its row](catalog/argument_runs_before_earlier_calls_binding-1.md)
 - [design-10: a later write of a batch used a schema without `USAGE`](catalog/batch_skipped_schema_usage_design-10.md)
 - [rename-5: a call with a `varchar(n)` domain parameter moved to a later overload](catalog/call_with_limited_string_rename-5.md)
 - [design-6: another session's DROP DOMAIN ... CASCADE shifted the columns of a temporary table](catalog/cascade_into_temporary_table_design-6.md)
@@ -335,6 +341,7 @@
 - [suites-6, suites-8, drivers-7, K23, K66: names, formats and messages](catalog/catalog_types_suites-6.md)
 - [templates-5: `ALTER DEFAULT PRIVILEGES` conflicted with new relations](catalog/default_privileges_conflict_templates-5.md)
 - [DROP OWNED kept default privileges (cursors-5), and a global REVOKE erased the owner's grant IN SCHEMA (cursors-6)](catalog/default_privileges_cursors-5.md)
+- [A default role without a membership made sessions unusable](catalog/default_role_without_membership.md)
 - [clients-5: a default setting blocked every login](catalog/default_setting_blocks_logins_clients-5.md)
 - [design-20: ADD COLUMN ... DEFAULT did not find a user's function](catalog/default_with_user_function_design-20.md)
 - [dialect-4: pg_depend was empty, and pg_settings had no units](catalog/dependencies_and_settings_dialect-4.md)
@@ -398,8 +405,10 @@
 - [conduit-3: a function that returns `SETOF` a table mislabeled its columns after a migration](catalog/set_of_migrated_table_conduit-3.md)
 - [journey-1: `setval` after an `ALTER SEQUENCE` that changed no option survived the rollback](catalog/setval_after_idempotent_alter_journey-1.md)
 - [catalog-3: a rollback undid `setval` after `OWNED BY`](catalog/setval_after_owned_by_catalog-3.md)
+- [volatile-1: `setval` runs although its subquery returns several rows](catalog/setval_before_cardinality_error_volatile-1.md)
+- [binding-2: a subquery called `setval` behind `OR`, `AND` or a nested branch](catalog/setval_behind_or_binding-2.md)
 - [closing-3: one `setval` among the rows that call `nextval` ran out of order](catalog/setval_between_calls_of_nextval_closing-3.md)
-- [sequences-3: the `setval` of a subquery runs out of order](catalog/setval_in_subquery_out_of_order_sequences-3.md)
+- [sequences-3: the `setval` of a subquery ran out of order](catalog/setval_in_subquery_out_of_order_sequences-3.md)
 - [sequences-1: a subquery called `setval` for rows that did not evaluate it](catalog/setval_in_unevaluated_subquery_sequences-1.md)
 - [tally-2: `setval` of a `nextval` was refused for a single row](catalog/single_setval_of_nextval_refused_tally-2.md)
 - [runbook-12: `public.t.*` in a view was printed as `t.*`](catalog/star_lost_its_schema_runbook-12.md)
@@ -436,6 +445,7 @@
 - [values-8, suites-8, drivers-7: element types of arrays](sql/array_element_types_values-8.md)
 - [conduit-12: an array of a domain was described as an array of its base type](sql/array_of_domain_described_as_base_conduit-12.md)
 - [drivers-1: array input removes Unicode spaces](sql/array_spaces_drivers-1.md)
+- [binding-4: a repeated parameter did not get the domain of its column](sql/assigned_parameter_loses_domain_binding-4.md)
 - [suites-7, K14, K15: an empty match at the end, with a back reference](sql/back_reference_at_end_suites-7.md)
 - [conduit-10: pgjdbc rounded a numeric column to its old scale](sql/changed_modifier_of_prepared_result_conduit-10.md)
 - [The schema of a column reference was ignored](sql/column_with_schema_plain-3.md)
@@ -446,6 +456,7 @@
 - [values-4, values-7, K12, K13: templates of `to_char`, `to_date` and `to_timestamp`](sql/date_templates_values-4.md)
 - [leads-8: `json_agg(DISTINCT row)` kept equal rows, and `time[]` had a time for infinity](sql/distinct_json_rows_leads-8.md)
 - [values-5: `jsonb_agg(DISTINCT t)` sorted `timestamptz` values by their text](sql/distinct_json_times_values-5.md)
+- [connector-4: Queries over large JSON and array values filled the heap](sql/elements_of_large_values_connector-4.md)
 - [suites-3: a subquery did not match the same one in GROUP BY](sql/equal_subqueries_in_group_by_suites-3.md)
 - [tally-6: an equivalent search path moved a prepared literal, and a function could not be replaced](sql/equivalent_search_path_tally-6.md)
 - [values-6, values-10, optimizer-6, suites-4: floating-point results in another order of operations](sql/floating_point_order_values-6.md)
@@ -488,6 +499,8 @@
 - [values-6: Six differences in domains, collations, `json` and `time`](sql/six_differences_in_values_values-6.md)
 - [reports-3: DO NOTHING dropped an invalid row that repeated a unique key of its statement](sql/skipped_duplicate_not_checked_reports-3.md)
 - [reports-4: `alias.*` of a scalar function was a row](sql/star_of_scalar_function_reports-4.md)
+- [replay-4: `alias.*` of a stored function changed from a row to a scalar](sql/star_of_stored_function_replay-4.md)
+- [binding-3: the subquery of a function returned one `nextval` for all rows](sql/subquery_of_function_runs_once_binding-3.md)
 - [suites-1: a text search ignores `statement_timeout`](sql/text_search_suites-1.md)
 - [Three spurious outcomes in calls and casts](sql/three_leads_about_domains_and_ids.md)
 - [reports-12: Three valid statements failed](sql/three_spurious_errors_reports-12.md)
@@ -606,6 +619,7 @@
 - [conduit-5: rows kept the former name of a new label](transfer/former_label_accepted_conduit-5.md)
 - [runbook-10: `restore --table` refused an unchanged function of a backup of 0.3.0](transfer/function_of_an_earlier_backup_runbook-10.md)
 - [runbook-13: a restore widened access through an owner](transfer/function_of_another_owner_runbook-13.md)
+- [custody-4: release 0.3.0 could not restore a backup from before finalization](transfer/function_path_after_rollback_custody-4.md)
 - [runbook-4: `restore --table` did not recognize an equal function](transfer/function_with_another_type_id_runbook-4.md)
 - [assumptions-2: a key with a generated column matched another row](transfer/generated_key_changes_wrong_row_assumptions-2.md)
 - [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)
@@ -655,6 +669,7 @@
 - [tools-6: `import` omitted rows that were not empty](transfer/omitted_rows_tools-6.md)
 - [bounds-7: a backup with an overflowing index predicate could not be restored](transfer/overflowing_index_predicate_bounds-7.md)
 - [wire-6: a transaction that overlapped CREATE SUBSCRIPTION changed the subscribed table](transfer/overlapping_transaction_changes_table_wire-6.md)
+- [connector-6: A subscription retried a row that cannot fit in the heap](transfer/oversized_source_row_connector-6.md)
 - [`restore` turned a role's own settings into its limits](transfer/own_settings_in_backups.md)
 - [repairs-2: a role's own setting lifted its limit when an old backup was restored](transfer/own_settings_in_old_backups_repairs-2.md)
 - [runbook-5: imported views bypassed row security if the dump had `SET SESSION AUTHORIZATION`](transfer/owners_by_session_authorization_runbook-5.md)
@@ -670,6 +685,7 @@
 - [A dumped primary key was cut at a parenthesis in a column name](transfer/primary_key_with_parenthesis_upgrades-4.md)
 - [manifest-3: `restore --table` took a product for a `*` target](transfer/product_taken_for_star_manifest-3.md)
 - [custody-1: a recursive query failed over the columns of a `C.utf8` dump](transfer/recursion_over_collated_columns_custody-1.md)
+- [connector-7: A refresh failed directly after the source had swapped two tables](transfer/refresh_after_swapped_tables_connector-7.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
 - [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)
 - [subscriptions-2: a replaced and renamed column was NULL for good](transfer/replaced_column_is_null_subscriptions-2.md)
@@ -694,12 +710,14 @@
 - [assumptions-11: a schedule replaced that of the same bucket on another server](transfer/schedules_of_two_servers_assumptions-11.md)
 - [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
+- [custody-3: `restore --table` took the sequence of another schema for a moved one](transfer/sequence_of_another_tenant_custody-3.md)
 - [runbook-8: a backup stored a position that `setval` had lowered after its snapshot](transfer/sequence_set_after_the_snapshot_runbook-8.md)
 - [manifest-2: steady calls of `setval` failed every backup](transfer/setval_fails_backups_manifest-2.md)
 - [upkeep-leads: a restored view called `setval` on another sequence](transfer/setval_in_a_restored_view_upkeep-leads.md)
 - [backups-9: a user's `setval` took the calls of a restore](transfer/setval_overload_backups-9.md)
 - [subscriptions-6: a source renamed the labels of other tables](transfer/shared_enum_label_renamed_subscriptions-6.md)
 - [runbook-16: a restored table and its former partner returned the same ids](transfer/shared_sequence_after_undo_runbook-16.md)
+- [replay-5: a restore stored a function body that no node could run](transfer/signature_before_finalization_replay-5.md)
 - [stream-3: with many partitions, unrelated DDL raised the lag to 6 s](transfer/slow_read_of_many_partitions_stream-3.md)
 - [`import` dropped a row of empty strings and a trailing comma, and rounded intervals](transfer/small_import_changes_upgrades-12.md)
 - [connector-1: many small tables failed a subscription with 54000](transfer/small_writes_fail_subscription_connector-1.md)
