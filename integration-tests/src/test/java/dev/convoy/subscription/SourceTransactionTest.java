@@ -176,13 +176,14 @@ class SourceTransactionTest {
           'other.target[]'::regtype | ALTER TABLE other.%s RENAME TO %s
           'other.work(other.target)'::regprocedure | ALTER TABLE other.%s RENAME TO %s
           'target.counter'::regclass | ALTER SCHEMA %s RENAME TO %s
+          'target.target'::regclass | ALTER SEQUENCE target.%s RENAME TO %s
           'target=r/convoy'::aclitem | ALTER ROLE %s RENAME TO %s
           """)
   void repeatsCopyIfReferencedObjectIsRenamed(String value, String renameFormat) throws Exception {
     source.execute(
         """
         CREATE SCHEMA other; CREATE TABLE other.target (); CREATE FUNCTION other.work(other.target) RETURNS int RETURN 1;
-        CREATE SCHEMA target; CREATE SEQUENCE target.counter; CREATE ROLE target;
+        CREATE SCHEMA target; CREATE SEQUENCE target.counter; CREATE SEQUENCE target.target; CREATE ROLE target;
         CREATE DOMAIN links AS regclass[]; CREATE TYPE holder AS (id int, "Links" links);
         CREATE TABLE notes AS SELECT %s AS link; CREATE TABLE barrier (link regclass PRIMARY KEY)
         """
@@ -198,11 +199,19 @@ class SourceTransactionTest {
   @Test
   void continuesCopyIfReferencedObjectsKeepNames() throws Exception {
     source.execute(
-        "CREATE TABLE target (); CREATE TABLE staging (); CREATE TABLE notes AS SELECT 'target'::regclass AS link");
+        """
+        CREATE TABLE target (id serial PRIMARY KEY); CREATE TABLE staging (); CREATE ROLE reader;
+        CREATE TYPE holder AS (relation regclass, owner regrole);
+        CREATE TABLE notes AS SELECT ARRAY[(v, 'reader')::holder] AS link FROM unnest('{target, target_pkey, target_id_seq}'::regclass[]) v
+        """);
     createSubscription("TABLE notes");
     try (SqlClient local = new SqlClient(cluster.connect(1))) {
       pauseCopy(local, "notes");
-      source.execute("TRUNCATE target; GRANT SELECT ON target TO PUBLIC; DROP TABLE staging");
+      source.execute(
+          """
+          TRUNCATE target RESTART IDENTITY; GRANT SELECT ON target TO PUBLIC; DROP TABLE staging;
+          GRANT USAGE ON SCHEMA public TO reader; ALTER ROLE reader CONNECTION LIMIT 1
+          """);
       // Only a copy that is not repeated can pass this LSN while the writer is open.
       String lsn = convoy.queryValue("SELECT applied_lsn FROM convoy.subscriptions");
       try (SqlClient _ = beginWrite()) {

@@ -6,6 +6,7 @@ import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Checks the copied values of regclass and similar types. COPY prints the names in the latest
@@ -31,8 +32,9 @@ final class CopiedNames {
       """;
 
   /**
-   * The versions of the rows on which the names of the given OIDs depend. Unlike its row of
-   * pg_class, the row type of a table changes with a rename, but not with TRUNCATE or GRANT.
+   * The names on which the text of the given OIDs depends, and the versions of their rows. Unlike
+   * its row of pg_class, the row type of a table changes with a rename, but not with TRUNCATE or
+   * GRANT, so its version counts as a part of the name.
    */
   private static final String VERSIONS =
       """
@@ -40,20 +42,23 @@ final class CopiedNames {
       printed_type AS (TABLE referenced
         UNION SELECT unnest(proargtypes) FROM referenced JOIN pg_proc USING (oid)
         UNION SELECT unnest(ARRAY[oprleft, oprright]) FROM referenced JOIN pg_operator USING (oid)),
-      object (oid, version, schema_oid) AS (
-        SELECT c.oid, coalesce(t.xmin, c.xmin)::text, relnamespace
+      object (oid, name, version, schema_oid) AS (
+        SELECT c.oid, concat(t.xmin, ':', relname), coalesce(t.xmin, c.xmin)::text, relnamespace
         FROM referenced JOIN pg_class c USING (oid) LEFT JOIN pg_type t ON t.oid = reltype
-        UNION ALL SELECT t.oid, t.xmin::text, t.typnamespace FROM printed_type JOIN pg_type p USING (oid),
+        UNION ALL SELECT t.oid, t.typname::text, t.xmin::text, t.typnamespace FROM printed_type JOIN pg_type p USING (oid),
           unnest(ARRAY[p.oid, p.typelem]) type_oid JOIN pg_type t ON t.oid = type_oid
-        UNION ALL SELECT oid, o.xmin::text, pronamespace FROM referenced JOIN pg_proc o USING (oid)
-        UNION ALL SELECT oid, o.xmin::text, oprnamespace FROM referenced JOIN pg_operator o USING (oid)
-        UNION ALL SELECT oid, o.xmin::text, cfgnamespace FROM referenced JOIN pg_ts_config o USING (oid)
-        UNION ALL SELECT oid, o.xmin::text, dictnamespace FROM referenced JOIN pg_ts_dict o USING (oid)
-        UNION ALL SELECT oid, o.xmin::text, collnamespace FROM referenced JOIN pg_collation o USING (oid)
-        UNION ALL SELECT oid, '', oid FROM referenced JOIN pg_namespace USING (oid)
-        UNION ALL SELECT oid, o.%s::text, 0 FROM referenced JOIN %s o USING (oid))
-      SELECT concat(o.oid, ':', version, ':', n.xmin) FROM object o LEFT JOIN pg_namespace n ON n.oid = schema_oid
+        UNION ALL SELECT oid, proname::text, o.xmin::text, pronamespace FROM referenced JOIN pg_proc o USING (oid)
+        UNION ALL SELECT oid, oprname::text, o.xmin::text, oprnamespace FROM referenced JOIN pg_operator o USING (oid)
+        UNION ALL SELECT oid, cfgname::text, o.xmin::text, cfgnamespace FROM referenced JOIN pg_ts_config o USING (oid)
+        UNION ALL SELECT oid, dictname::text, o.xmin::text, dictnamespace FROM referenced JOIN pg_ts_dict o USING (oid)
+        UNION ALL SELECT oid, collname::text, o.xmin::text, collnamespace FROM referenced JOIN pg_collation o USING (oid)
+        UNION ALL SELECT oid, '', '', oid FROM referenced JOIN pg_namespace USING (oid)
+        UNION ALL SELECT oid, rolname::text, o.%s::text, 0 FROM referenced JOIN %s o USING (oid))
+      SELECT (o.oid, name, n.oid, nspname)::text, concat(version, ':', n.xmin)
+      FROM object o LEFT JOIN pg_namespace n ON n.oid = schema_oid
       """;
+
+  private record ObjectVersion(String name, String version) {}
 
   private final SourceConnection latestConnection;
   private final Set<Long> referencedOids = ConcurrentHashMap.newKeySet();
@@ -86,10 +91,13 @@ final class CopiedNames {
         .forEach(oid -> referencedOids.add(Long.valueOf(oid)));
   }
 
-  /** Call after the rows were copied. Raises 40001, which repeats the copy, after a change. */
-  void requireSameNames(SourceConnection snapshotConnection) {
+  /**
+   * Call after the rows were copied. Raises 40001, which repeats the copy, after a rename or drop.
+   * Returns whether a catalog row has a new version, as after a GRANT or a reverted rename.
+   */
+  boolean requireSameNames(SourceConnection snapshotConnection) {
     if (referencedOids.isEmpty()) {
-      return;
+      return false;
     }
     // pg_roles has no xmin, so it does not show a rename that was reverted.
     String sql =
@@ -98,12 +106,28 @@ final class CopiedNames {
                 .contains("t")
             ? VERSIONS.formatted("xmin", "pg_authid")
             : VERSIONS.formatted("rolname", "pg_roles");
-    long[] oids = referencedOids.stream().mapToLong(Long::longValue).toArray();
-    if (!Set.copyOf(snapshotConnection.queryTexts(sql, oids))
-        .equals(Set.copyOf(latestConnection.queryTexts(sql, oids)))) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "an object that a value of regclass or a similar type names was renamed, altered or dropped during the copy");
+    Set<ObjectVersion> expected = readVersions(snapshotConnection, sql);
+    Set<ObjectVersion> latest = readVersions(latestConnection, sql);
+    if (!collectNames(expected).equals(collectNames(latest))) {
+      throw createRenameFailure();
     }
+    return !expected.equals(latest);
+  }
+
+  static SqlException createRenameFailure() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "an object that a value of regclass or a similar type names was renamed, altered or dropped during the copy");
+  }
+
+  private Set<ObjectVersion> readVersions(SourceConnection connection, String sql) {
+    long[] oids = referencedOids.stream().mapToLong(Long::longValue).toArray();
+    return Set.copyOf(
+        connection.queryRows(
+            sql, row -> new ObjectVersion(row.getString(1), row.getString(2)), oids));
+  }
+
+  private static Set<String> collectNames(Set<ObjectVersion> versions) {
+    return versions.stream().map(ObjectVersion::name).collect(Collectors.toSet());
   }
 }

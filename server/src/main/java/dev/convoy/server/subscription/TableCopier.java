@@ -1,19 +1,25 @@
 package dev.convoy.server.subscription;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -34,6 +40,10 @@ record TableCopier(
   /** Stores rows in the text format of COPY, and returns their count. Several threads call it. */
   interface RowLoader {
     long loadRows(InputStream input) throws IOException;
+  }
+
+  private interface RangeReader {
+    void readRange(Range range, InputStream input) throws IOException;
   }
 
   private record Range(
@@ -62,18 +72,53 @@ record TableCopier(
     int namesEndIndex =
         Lists.transform(ranges, range -> CopiedNames.isPrintedBy(range.table())).lastIndexOf(true)
             + 1;
-    copyInParallel(new ConcurrentLinkedQueue<>(ranges.subList(0, namesEndIndex)));
-    names.requireSameNames(connection);
-    copyInParallel(new ConcurrentLinkedQueue<>(ranges.subList(namesEndIndex, ranges.size())));
+    Map<Range, HashCode> hashesByRange = new ConcurrentHashMap<>();
+    RangeReader loader = (range, input) -> loadRange(range, input, hashesByRange);
+    copyInParallel(new ConcurrentLinkedQueue<>(ranges.subList(0, namesEndIndex)), loader);
+    if (names.requireSameNames(connection)) {
+      verifyRanges(connection, hashesByRange);
+    }
+    copyInParallel(
+        new ConcurrentLinkedQueue<>(ranges.subList(namesEndIndex, ranges.size())), loader);
   }
 
-  private void copyInParallel(Queue<Range> ranges) throws InterruptedException {
+  /** Adds the hash of the text to {@code hashesByRange} if that text has names of objects. */
+  private void loadRange(Range range, InputStream input, Map<Range, HashCode> hashesByRange)
+      throws IOException {
+    if (CopiedNames.isPrintedBy(range.table())) {
+      HashingInputStream hashingInput = new HashingInputStream(Hashing.sha256(), input);
+      progress.finishRange(range.loader().loadRows(hashingInput));
+      hashesByRange.put(range, hashingInput.hash());
+    } else {
+      progress.finishRange(range.loader().loadRows(input));
+    }
+  }
+
+  /**
+   * Reads each range again between two checks of the names. Its text differs from the loaded text
+   * only if an object had another name during one of the two reads.
+   */
+  private void verifyRanges(SourceConnection connection, Map<Range, HashCode> hashesByRange) {
+    copyRanges(
+        new ArrayDeque<>(hashesByRange.keySet()),
+        (range, input) -> {
+          var _ = names.requireSameNames(connection);
+          HashingInputStream hashingInput = new HashingInputStream(Hashing.sha256(), input);
+          hashingInput.transferTo(OutputStream.nullOutputStream());
+          var _ = names.requireSameNames(connection);
+          if (!hashingInput.hash().equals(hashesByRange.get(range))) {
+            throw CopiedNames.createRenameFailure();
+          }
+        });
+  }
+
+  private void copyInParallel(Queue<Range> ranges, RangeReader reader) throws InterruptedException {
     int threadCount = Math.min(CONNECTION_COUNT, ranges.size());
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       CompletionService<Boolean> results = new ExecutorCompletionService<>(executor);
       try {
         for (int index = 0; index < threadCount; index++) {
-          var _ = results.submit(() -> copyRanges(ranges), true);
+          var _ = results.submit(() -> copyRanges(ranges, reader), true);
         }
         for (int index = 0; index < threadCount; index++) {
           results.take().get();
@@ -118,10 +163,12 @@ record TableCopier(
         heap.oid());
   }
 
-  private void copyRanges(Queue<Range> ranges) {
+  private void copyRanges(Queue<Range> ranges, RangeReader reader) {
     try (SourceConnection connection = SourceConnection.open(source, false)) {
       connection.importSnapshot(snapshot);
-      connection.executeSql("SAVEPOINT unlocked");
+      // Each read of a range must return its rows in the same order.
+      connection.executeSql(
+          "SET max_parallel_workers_per_gather = 0; SET synchronize_seqscans = off; SAVEPOINT unlocked");
       long lockedOid = 0;
       for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
         if (range.heap().oid() != lockedOid) {
@@ -133,8 +180,7 @@ record TableCopier(
         requireSameColumns(connection, range);
         names.addReferences(connection, range.table(), range.rowsSql());
         String sql = "COPY (" + range.rowsSql() + ") TO STDOUT";
-        progress.finishRange(
-            range.loader().loadRows(new PGCopyInputStream(connection.getDriverConnection(), sql)));
+        reader.readRange(range, new PGCopyInputStream(connection.getDriverConnection(), sql));
       }
     } catch (SQLException | IOException failure) {
       throw SourceConnection.convertFailure(failure);
