@@ -236,6 +236,19 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
   }
 
   @Test
+  void renamesColumnWhoseNameIsALiteralOfAPredicate() throws SQLException {
+    client.execute(
+        "CREATE INDEX events_by_literal ON indexed_events (kind) WHERE label = 'Amount'");
+    client.execute("ALTER TABLE indexed_events RENAME amount TO total");
+    assertThat(
+            client.queryValue(
+                "SELECT indexdef FROM pg_indexes WHERE indexname = 'events_by_literal'"))
+        .endsWith("WHERE label = 'Amount'");
+    client.execute("CREATE INDEX ON indexed_events (kind) WHERE (indexed_events).total > 0");
+    client.assertFails("42P17", "ALTER TABLE indexed_events RENAME total TO amount");
+  }
+
+  @Test
   void describesIndexesInThePostgresCatalog() throws SQLException {
     client.execute(createInsert(1, 30_000) + "; " + CREATE_INDEXES);
     client.execute("ALTER TABLE indexed_events RENAME label TO title");

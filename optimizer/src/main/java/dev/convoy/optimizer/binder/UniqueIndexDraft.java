@@ -11,6 +11,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -142,6 +143,11 @@ final class UniqueIndexDraft {
             index,
             text ->
                 SqlParser.renameColumns(text, name -> name.equals(columnName) ? newName : name));
+      } else if (sql != null
+          && !dropped.contains(index)
+          && sql.toLowerCase(Locale.ROOT).contains(columnName.toLowerCase(Locale.ROOT))) {
+        // The catalog refuses the rename unless the statement replaces this predicate.
+        predicatesByIndexId.putIfAbsent(index.getIndexId(), sql);
       }
     }
   }

@@ -338,6 +338,14 @@ public record SchemaWriter(StatementContext context) {
         alter.droppedOrdinals().isEmpty() && changesColumn(alter, ColumnDescriptor::name)
             ? alter.uniqueIndexes().predicatesByIndexId()
             : Map.of();
+    for (IndexDescriptor index : context.getCatalog().getIndexes(alter.oldTable().tableId())) {
+      if (renamedPredicates.containsKey(index.getIndexId())) {
+        // Raises 42P17 if the old name remains as a field of the whole row, which is not rewritten.
+        var _ =
+            IndexBinder.listUsedOrdinals(
+                alter.newTable(), alter.uniqueIndexes().replacePredicate(index));
+      }
+    }
     replacePredicates(Maps.transformValues(renamedPredicates, _ -> ""));
     context.transaction().alterTable(alter.newTable());
     replacePredicates(renamedPredicates);
