@@ -1,6 +1,7 @@
 package dev.convoy.subscription;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
@@ -52,16 +53,38 @@ class KnownSubscriptionIssueTest {
   }
 
   @Test
-  void failsAtAChangeThatExceedsTheHeap() throws Exception {
+  void refreshesAfterADropAndASwapOfTables() throws Exception {
+    source.execute(
+        "CREATE TABLE t (id int); CREATE TABLE own (id int); CREATE PUBLICATION feed FOR ALL TABLES");
+    convoy.execute(SourceServer.formatCreate("feed", server));
+    SourceServer.assertSameRows(source, convoy, "feed");
+    source.execute("DROP TABLE own; ALTER TABLE t RENAME TO own; CREATE TABLE t (id int)");
+    SourceServer.waitForState(convoy, "feed", "state = 'failed'");
+    KnownIssues.expectFailure(
+        "interval-1",
+        () ->
+            assertThatCode(() -> convoy.execute("ALTER SUBSCRIPTION feed REFRESH PUBLICATION"))
+                .doesNotThrowAnyException());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"connector-6, false", "interval-3, true"})
+  void failsAtAChangeThatExceedsTheHeap(String issueId, boolean isCopied) throws Exception {
     source.execute("CREATE TABLE t (content bytea); CREATE PUBLICATION feed FOR TABLE t");
+    String insertSql = "INSERT INTO t VALUES (convert_to(repeat('x', 105000000), 'UTF8'))";
+    if (isCopied) {
+      source.execute(insertSql);
+    }
     try (TestCluster small = new TestCluster(1, 1, "--memory", "256m");
         SqlClient client = small.connectAs(1, "convoy")) {
       client.execute(SourceServer.formatCreate("feed", server));
-      SourceServer.assertSameRows(source, client, "feed");
-      source.execute("INSERT INTO t VALUES (convert_to(repeat('x', 105000000), 'UTF8'))");
+      if (!isCopied) {
+        SourceServer.assertSameRows(source, client, "feed");
+        source.execute(insertSql);
+      }
       SourceServer.waitForState(client, "feed", "last_error IS NOT NULL");
       String state = client.queryValue("SELECT state FROM convoy.subscriptions");
-      KnownIssues.expectFailure("connector-6", () -> assertThat(state).isEqualTo("failed"));
+      KnownIssues.expectFailure(issueId, () -> assertThat(state).isEqualTo("failed"));
     }
   }
 
