@@ -586,6 +586,7 @@
 - [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
 - [subscriptions-11: a change of a column's collation was ignored](transfer/collation_change_ignored_subscriptions-11.md)
+- [interval-4: A literal in a partial index prevented the rename of a column](transfer/column_name_in_predicate_literal_interval-4.md)
 - [subscriptions-7: a column that was replaced during a copy was committed as NULL](transfer/column_replaced_during_copy_subscriptions-7.md)
 - [decoder-1: a subscription with a partitioned table lagged on a very busy source](transfer/commit_point_on_busy_source_decoder-1.md)
 - [subscriptions-8: half of a transaction showed while it waited for a standby](transfer/commit_waits_for_standby_subscriptions-8.md)
@@ -595,8 +596,10 @@
 - [operator-1: a restore that was continued after an accepted loss lacked rows](transfer/continued_restore_after_loss_operator-1.md)
 - [operator-2: a continued restore mixed two backups with one number](transfer/continued_restore_of_another_backup_operator-2.md)
 - [upkeep-leads: a dump with CRLF changed its literals, and a compressed one was read as CSV](transfer/converted_or_compressed_dump_upkeep-leads.md)
+- [interval-3: A copy retries a row that cannot fit in the heap](transfer/copied_row_exceeds_heap_interval-3.md)
 - [leads-10: a copy and the source's commits waited for each other](transfer/copy_deadlocks_with_synchronous_commit_leads-10.md)
 - [stream-1: a copy omitted a column that was dropped after its snapshot](transfer/copy_omits_dropped_column_stream-1.md)
+- [interval-2: A copy never ended beside TRUNCATE or GRANT on the source](transfer/copy_repeats_without_rename_interval-2.md)
 - [subscriptions-19: a copy committed without another table's schema change](transfer/copy_skips_schema_change_subscriptions-19.md)
 - [wire-1: a subscription's copy removed a leading U+FEFF](transfer/copy_strips_byte_order_mark_wire-1.md)
 - [subscriptions-20: a linguistic default collation was accepted silently](transfer/default_collation_accepted_subscriptions-20.md)
@@ -685,6 +688,7 @@
 - [A dumped primary key was cut at a parenthesis in a column name](transfer/primary_key_with_parenthesis_upgrades-4.md)
 - [manifest-3: `restore --table` took a product for a `*` target](transfer/product_taken_for_star_manifest-3.md)
 - [custody-1: a recursive query failed over the columns of a `C.utf8` dump](transfer/recursion_over_collated_columns_custody-1.md)
+- [interval-1: A refresh fails after the source has dropped one table and swapped two](transfer/refresh_after_drop_and_swap_interval-1.md)
 - [connector-7: A refresh failed directly after the source had swapped two tables](transfer/refresh_after_swapped_tables_connector-7.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
 - [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)

@@ -227,12 +227,11 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
     client.execute(insertSql);
     client.execute(updateSql);
     client.execute("BEGIN; " + swapSql + "; " + updateSql + "; ROLLBACK");
+    String definitionSql = "SELECT indexdef FROM pg_indexes WHERE indexname = 'events_by_label'";
+    assertThat(client.queryValue(definitionSql)).endsWith("WHERE kind % 3 = 0");
     client.execute(swapSql);
     assertThat(client.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
-    assertThat(
-            client.queryValue(
-                "SELECT indexdef FROM pg_indexes WHERE indexname = 'events_by_label'"))
-        .endsWith("WHERE amount % 3 = 0");
+    assertThat(client.queryValue(definitionSql)).endsWith("WHERE amount % 3 = 0");
   }
 
   @Test
