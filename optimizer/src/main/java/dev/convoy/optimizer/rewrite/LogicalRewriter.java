@@ -32,7 +32,8 @@ public final class LogicalRewriter {
         canonicalizer.rewrite(
             RepeatedAggregates.shareAggregates(
                 Plans.rewriteBottomUp(
-                    boundPlan, node -> UncorrelatedScalars.rewrite(node, context)),
+                    CountedScalars.rewrite(boundPlan, context),
+                    node -> UncorrelatedScalars.rewrite(node, context)),
                 context),
             true);
     List<Assignment> results =
