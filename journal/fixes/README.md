@@ -401,6 +401,7 @@
 - [rename-6: a rollback undid `setval` in three cases where PostgreSQL keeps it](catalog/rollback_undoes_setval_rename-6.md)
 - [stress-6: Renaming a schema with thousands of tables stopped the cluster](catalog/schema_rename_policy_check_stress-6.md)
 - [conduit-7: a function's body resolved names in other schemas than in PostgreSQL](catalog/search_path_of_function_conduit-7.md)
+- [volatile-2: subqueries and sequence calls run in another order than in PostgreSQL](catalog/sequence_order_in_subquery_volatile-2.md)
 - [access-11: `nextval` and `setval` needed no `USAGE` on the schema](catalog/sequence_without_schema_usage_access-11.md)
 - [conduit-3: a function that returns `SETOF` a table mislabeled its columns after a migration](catalog/set_of_migrated_table_conduit-3.md)
 - [journey-1: `setval` after an `ALTER SEQUENCE` that changed no option survived the rollback](catalog/setval_after_idempotent_alter_journey-1.md)
@@ -442,6 +443,7 @@
 
 - [`ADD COLUMN` stored a date outside its range](sql/added_default_out_of_range.md)
 - [connectors-4: a subquery with another alias was taken for a grouping key](sql/alias_in_grouping_key_connectors-4.md)
+- [runner-2: the arguments of `generate_series` called a sequence out of order](sql/arguments_of_a_series_runner-2.md)
 - [values-8, suites-8, drivers-7: element types of arrays](sql/array_element_types_values-8.md)
 - [conduit-12: an array of a domain was described as an array of its base type](sql/array_of_domain_described_as_base_conduit-12.md)
 - [drivers-1: array input removes Unicode spaces](sql/array_spaces_drivers-1.md)
@@ -480,6 +482,8 @@
 - [LIMIT did not spare sessions from pg_terminate_backend in WITH, UNION ALL or WHERE (cursors-9)](sql/limit_above_side_effects_cursors-9.md)
 - [K22, K36: numerics at their limits](sql/limits_of_numeric_K22.md)
 - [reports-16: a write that abandoned its local plan called nextval twice for its rows](sql/local_plan_draws_twice_reports-16.md)
+- [runner-3: a lookup by `clock_timestamp()` in a function compared all pairs](sql/lookup_by_clock_compares_all_pairs_runner-3.md)
+- [runner-1: a function that picks a random row was refused for a single call](sql/nested_volatile_subquery_refused_runner-1.md)
 - [user-6: `nextval` ignored the `ORDER BY` of a subquery](sql/nextval_ignores_order_by_user-6.md)
 - [values-2, clients-13: `nullif` of a `char(n)` column fails with XX000](sql/nullif_of_char_values-2.md)
 - [values-8: The alias of a function with rows of one column was that column](sql/one_column_row_values-8.md)
@@ -659,6 +663,7 @@
 - [operator-8: the first row became the header](transfer/lost_first_row_operator-8.md)
 - [runbook-2: `restore --table` gave the star of a materialized view other columns](transfer/materialized_view_with_star_runbook-2.md)
 - [operator-12, leads-11: dumps were misread](transfer/misread_dumps_operator-12.md)
+- [probe-1: `restore --table` copied a moved sequence that a function still called](transfer/moved_sequence_taken_for_a_tenants_probe-1.md)
 - [subscriptions-16: a table could not take the schema and name of another](transfer/moved_table_key_name_subscriptions-16.md)
 - [conduit-8: a narrowed column and a renamed enum kept their local definitions](transfer/narrowed_column_keeps_type_conduit-8.md)
 - [subscriptions-10: a partition that was created, filled and truncated kept its rows](transfer/new_partition_truncated_subscriptions-10.md)

@@ -338,6 +338,24 @@ final class RestorableBackupTest {
         .isEqualTo("t|2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RETURN nextval('orders_id_seq')",
+        "LANGUAGE sql SET search_path = public, archive AS $$SELECT nextval('orders_id_seq')$$"
+      })
+  void refusesToCopyAMovedSequenceThatAFunctionOfItsNewSchemaCallsToo(String body)
+      throws SQLException {
+    takeBackup(
+        LOGICAL,
+        "CREATE SCHEMA archive; CREATE TABLE orders (id serial); CREATE FUNCTION reserve_id() RETURNS bigint "
+            + body);
+    original.execute(
+        "ALTER TABLE orders SET SCHEMA archive; CREATE FUNCTION archive.get_id() RETURNS bigint RETURN nextval('archive.orders_id_seq')");
+    assertThat(runCommand(source, "restore", LOGICAL, backup, "--table=orders").output())
+        .contains("owns the sequence archive.orders_id_seq");
+  }
+
   @Test
   void sharesNoSequenceWithAFunctionThatNamesAnotherSchema() throws SQLException {
     takeBackup(

@@ -4,11 +4,13 @@ import dev.convoy.parser.syntax.WindowDefinition;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.SqlException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What one query level collects while its clauses are bound. */
 final class Block {
@@ -43,6 +45,12 @@ final class Block {
    * Whether the arguments of an aggregate are being bound, which read input rows instead of groups.
    */
   boolean isInAggregate;
+
+  /** Whether this is a SELECT without FROM. */
+  boolean lacksFromClause;
+
+  /** The failure to raise if a set-returning call gives such a SELECT several rows. */
+  @Nullable SqlException multipleRowFailure;
 
   /** Whether the FROM clause can extend a row with NULLs. */
   boolean hasOuterJoin;

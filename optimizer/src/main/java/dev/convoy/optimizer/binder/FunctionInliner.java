@@ -68,7 +68,7 @@ record FunctionInliner(Scope scope) {
     Query query = parseBody(function);
     Term term = function.returnsSet() ? null : findPlainTerm(query);
     Expression value =
-        new VolatileSubqueries(context, call)
+        new VolatileSubqueries(scope, call)
             .separateCalls(
                 bindBody(
                     call,
@@ -206,7 +206,9 @@ record FunctionInliner(Scope scope) {
             rows.order()));
   }
 
+  /** Raises the error of {@code call} in a SELECT without FROM. */
   void checkBody(FunctionInvocation call) {
+    scope.block().lacksFromClause = true;
     Object _ =
         call.function().returnsSet() || call.function().results().size() > 1
             ? bindTable(call)
@@ -282,7 +284,7 @@ record FunctionInliner(Scope scope) {
                 : rows.plan());
     builder.addFilter(call.createGuard());
     if (function.returnsSet() || function.results().size() > 1) {
-      new VolatileSubqueries(context, call).correlateRows(builder, rows.values());
+      new VolatileSubqueries(scope, call).correlateRows(builder, rows.values());
     }
     List<Expression> values =
         IntStream.range(0, rows.values().size())

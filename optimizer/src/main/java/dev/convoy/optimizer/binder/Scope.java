@@ -54,6 +54,15 @@ record Scope(
     return new Scope(context, parent, block, namespace, entries, arguments);
   }
 
+  /** Returns whether this is a SELECT without FROM that no outer row or function repeats. */
+  boolean isEvaluatedOnce() {
+    return block.lacksFromClause && arguments == null && (parent == null || parent.lacksColumns());
+  }
+
+  private boolean lacksColumns() {
+    return namespace.equals(Namespace.EMPTY) && (parent == null || parent.lacksColumns());
+  }
+
   /** Returns whether this block or an enclosing one has an outer join. */
   boolean hasOuterJoin() {
     return block.hasOuterJoin || (parent != null && parent.hasOuterJoin());

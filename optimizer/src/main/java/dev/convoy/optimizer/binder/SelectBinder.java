@@ -65,6 +65,7 @@ final class SelectBinder {
     scope.block().inputOrder =
         source.order().isEmpty() ? scope.block().catalogOrder : source.order();
     scope.block().namedWindows = select.windows();
+    scope.block().lacksFromClause = select.from().isEmpty();
     return new SelectBinder(scope.withNamespace(source.namespace()), source.plan(), select.items())
         .bindClauses(select, query, usage);
   }
@@ -119,6 +120,10 @@ final class SelectBinder {
     }
     Expression count = bindRowCount("LIMIT", query.limit());
     Expression offset = bindRowCount("OFFSET", query.offset());
+    if (block.multipleRowFailure != null
+        && !(block.setCalls.isEmpty() && select.groupBy().isEmpty())) {
+      throw block.multipleRowFailure;
+    }
 
     if (block.grouping.isAggregated()) {
       block.groupingSetCalls.addToPlan(builder, null);

@@ -73,9 +73,7 @@ final class SetCalls {
               .map(
                   call ->
                       new SetFunctionCall(
-                          call.output(),
-                          call.name(),
-                          call.arguments().stream().map(builder::prepareExpression).toList()))
+                          call.output(), call.name(), builder.prepareExpressions(call.arguments())))
               .toList();
       builder.setPlan(
           new Expand(builder.getPlan(), prepared, remaining.isEmpty() ? ordinality : null));

@@ -25,7 +25,17 @@ import java.util.stream.Stream;
  * Gives each call of a function its own evaluation of the volatile subqueries of its body. As
  * uncorrelated subqueries of the caller, they would run once for all rows.
  */
-record VolatileSubqueries(BindingContext context, FunctionInvocation invocation) {
+final class VolatileSubqueries {
+  private final Scope caller;
+  private final BindingContext context;
+  private final FunctionInvocation invocation;
+
+  VolatileSubqueries(Scope caller, FunctionInvocation invocation) {
+    this.caller = caller;
+    this.context = caller.context();
+    this.invocation = invocation;
+  }
+
   /** Changes the deferred values of the {@code result} of the call, and returns its equivalent. */
   Expression separateCalls(Expression result) {
     DeferredValues values = context.deferredValues;
@@ -128,9 +138,16 @@ record VolatileSubqueries(BindingContext context, FunctionInvocation invocation)
         && Collections.disjoint(
             context.properties.getFreeColumns(apply.right()), apply.left().getOutputColumns())) {
       // The condition would make it run for each left row.
-      throw SqlException.createUnsupported(
-          "a volatile call in a nested uncorrelated subquery of function "
-              + invocation.function().functionName());
+      SqlException failure =
+          SqlException.createUnsupported(
+              "a volatile call in a nested uncorrelated subquery of function "
+                  + invocation.function().functionName()
+                  + " outside a SELECT of one row without FROM");
+      if (!caller.isEvaluatedOnce()) {
+        throw failure;
+      }
+      caller.block().multipleRowFailure = failure;
+      return node;
     }
     return NodeExpressions.mapExpressions(
         node.withInputs(
@@ -147,10 +164,14 @@ record VolatileSubqueries(BindingContext context, FunctionInvocation invocation)
         || node.getInputs().stream().anyMatch(VolatileSubqueries::hasVolatileCall);
   }
 
-  /** A call that only reads a sequence may be shared: {@link SequenceOrder} checks its result. */
+  /**
+   * A call that only reads a sequence may be shared: {@link SequenceOrder} checks its result. So
+   * may a reading of the clock.
+   */
   private static boolean isVolatileCall(Expression expression) {
     return expression instanceof Call call
         && call.function().isVolatile()
+        && !call.function().name().equals("clock_timestamp")
         && (SequenceOrder.findCall(call) == null || SequencePipeline.isChange(call));
   }
 }

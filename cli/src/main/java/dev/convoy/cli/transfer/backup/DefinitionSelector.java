@@ -86,13 +86,17 @@ final class DefinitionSelector {
 
   /**
    * A quoted body does not follow its sequence into another schema. But a sequence that a function
-   * of that schema uses is an unrelated one with the same name, as that of another tenant is.
+   * of that schema uses is an unrelated one with the same name, as that of another tenant is,
+   * unless {@code user} names that schema in a literal or its search path.
    */
   private boolean mayHaveUsed(Definition user, Definition sequence) {
     String schema = getSchema(sequence);
     return user.kind().equals("function")
         && findSequenceNames(user.sql(), sequence).findAny().isPresent()
         && (getSchema(user).equals(schema)
+            || Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(schema) + "(?!\\w)")
+                .matcher(user.sql())
+                .find()
             || usableObjects.stream()
                 .filter(other -> other.kind().equals("function") && getSchema(other).equals(schema))
                 .noneMatch(function -> usesObject(function, sequence)));
