@@ -622,11 +622,14 @@
 - [operator-9: `import` committed, and then exited with 1](transfer/failure_after_commit_operator-9.md)
 - [backups-17: a restore continued one whose table was gone, and restored nothing](transfer/finished_restore_state_backups-17.md)
 - [E9: the first row of a headerless CSV file became the header of a new table](transfer/first_row_of_text_E9.md)
+- [probe-4: a second restore changed the search path of a function](transfer/fixed_path_with_caller_probe-4.md)
 - [archive-4: `import` dropped a foreign key to a table with the name of an omitted function](transfer/foreign_key_taken_for_a_call_archive-4.md)
+- [probe-3: `restore --table` omitted a sequence that `format` names](transfer/format_specifier_taken_for_a_schema_probe-3.md)
 - [conduit-5: rows kept the former name of a new label](transfer/former_label_accepted_conduit-5.md)
 - [runbook-10: `restore --table` refused an unchanged function of a backup of 0.3.0](transfer/function_of_an_earlier_backup_runbook-10.md)
 - [runbook-13: a restore widened access through an owner](transfer/function_of_another_owner_runbook-13.md)
 - [custody-4: release 0.3.0 could not restore a backup from before finalization](transfer/function_path_after_rollback_custody-4.md)
+- [probe-2: after a rollback, `restore --table` refused an unchanged function](transfer/function_refused_after_rollback_probe-2.md)
 - [runbook-4: `restore --table` did not recognize an equal function](transfer/function_with_another_type_id_runbook-4.md)
 - [assumptions-2: a key with a generated column matched another row](transfer/generated_key_changes_wrong_row_assumptions-2.md)
 - [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)

@@ -430,6 +430,38 @@ final class RestorableBackupTest {
   }
 
   @Test
+  void restoresASequenceWhoseSchemaIsAFormatArgument() throws SQLException {
+    takeBackup(
+        LOGICAL,
+        """
+        CREATE SCHEMA acme; CREATE SEQUENCE acme.numbers;
+        CREATE FUNCTION get_number(tenant text) RETURNS bigint LANGUAGE sql AS $$SELECT nextval(format('%I.numbers', tenant))$$;
+        CREATE TABLE acme.orders (id bigint DEFAULT get_number('acme'))""");
+    original.execute("DROP TABLE acme.orders; DROP SEQUENCE acme.numbers");
+    runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").getCheckedOutput();
+    assertThat(original.queryValue("INSERT INTO acme.orders DEFAULT VALUES RETURNING id"))
+        .isEqualTo("1");
+  }
+
+  /** Release 0.3.0 prints every path as a fixed one, and stores pg_caller as part of it. */
+  @Test
+  void sharesAFunctionWhosePathTheClusterPrintsAsFixed() throws SQLException {
+    String creation =
+        "CREATE OR REPLACE FUNCTION app.get_fee() RETURNS integer LANGUAGE sql %s AS 'SELECT 4'";
+    takeBackup(
+        LOGICAL,
+        "CREATE SCHEMA app; SET search_path = app, public; %s; RESET search_path; CREATE TABLE bills (fee integer DEFAULT app.get_fee())"
+            .formatted(creation.formatted("")));
+    original.execute(
+        "DROP TABLE bills; " + creation.formatted("SET search_path = app, pg_caller, public"));
+    assertThat(
+            original.queryValue(
+                "SELECT definition FROM convoy.definitions WHERE name = 'get_fee()'"))
+        .doesNotContain("pg_caller");
+    runCommand(source, "restore", LOGICAL, backup, "--table=bills").getCheckedOutput();
+  }
+
+  @Test
   void sharesAFunctionWhosePathAnEarlierReleasePrintedAsFixed() throws Exception {
     takeBackup(
         LOGICAL,

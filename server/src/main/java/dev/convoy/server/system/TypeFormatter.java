@@ -126,7 +126,12 @@ record TypeFormatter(Catalog catalog) {
               ImmutableLists.concatenate(
                   List.of(Statement.CreateFunction.CALLER_SCHEMAS), body.searchedSchemas()));
     }
-    return (body.hasFixedPath() ? formatPathSetting("search_path", body.searchedSchemas()) : "")
+    // Release 0.3.0 keeps that name of a restored path, where it names no schema.
+    List<String> fixedPath =
+        body.searchedSchemas().stream()
+            .filter(schema -> !schema.equals(Statement.CreateFunction.CALLER_SCHEMAS))
+            .toList();
+    return (body.hasFixedPath() ? formatPathSetting("search_path", fixedPath) : "")
         + function
             .findBindingPath()
             .map(

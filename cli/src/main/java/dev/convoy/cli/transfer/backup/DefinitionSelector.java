@@ -197,11 +197,11 @@ final class DefinitionSelector {
 
   /**
    * Returns the literals that end with the name of {@code sequence}. The group "schema" is the last
-   * word of a literal's schema, or null.
+   * word of a literal's schema; null without one, or for a specifier of format().
    */
   private static Stream<MatchResult> findSequenceNames(String functionSql, Definition sequence) {
     return Pattern.compile(
-            "(?is)(?<!\\w)(?:(?<schema>\\w++)\"?\\.\"?)?%s\"?['$]"
+            "(?is)(?<!\\w)(?:(?<!%%|%%\\d\\$)(?<schema>\\w++)\"?\\.\"?)?%s\"?['$]"
                 .formatted(Pattern.quote(TableLabel.parse(sequence.table()).name())))
         .matcher(functionSql)
         .results();

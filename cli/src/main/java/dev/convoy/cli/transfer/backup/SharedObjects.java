@@ -71,17 +71,19 @@ final class SharedObjects {
           case "type" -> parseEnumValues(currentSql).containsAll(parseEnumValues(stored.sql()));
           // Release 0.3.0 printed the path of the definition as a fixed one.
           case "function" ->
-              isEqual(
-                  currentSql.replaceFirst(
-                      " SET (?:%s = |search_path = '%s', )"
-                          .formatted(
-                              Pattern.quote(Statement.CreateFunction.FALLBACK_PATH_SETTING),
-                              Statement.CreateFunction.CALLER_SCHEMAS),
-                      " SET search_path = "),
-                  stored.sql());
+              isEqual(convertToFixedPath(currentSql), convertToFixedPath(stored.sql()));
           case "sequence" -> hasReachedPosition(currentSql, stored.sql());
           default -> false;
         };
+  }
+
+  private static String convertToFixedPath(String functionSql) {
+    return functionSql.replaceFirst(
+        " SET (?:%s = |search_path = '%s', )"
+            .formatted(
+                Pattern.quote(Statement.CreateFunction.FALLBACK_PATH_SETTING),
+                Statement.CreateFunction.CALLER_SCHEMAS),
+        " SET search_path = ");
   }
 
   /** Below cluster version 5, no call is printed with its signature. */
