@@ -695,6 +695,7 @@
 - [runbook-7: an imported policy or function with `ONLY` saw the rows of all partitions](transfer/policy_reads_only_a_parent_runbook-7.md)
 - [A dumped primary key was cut at a parenthesis in a column name](transfer/primary_key_with_parenthesis_upgrades-4.md)
 - [manifest-3: `restore --table` took a product for a `*` target](transfer/product_taken_for_star_manifest-3.md)
+- [probe-6: `restore --table` refuses a function that was created again](transfer/recreated_function_is_incompatible_probe-6.md)
 - [custody-1: a recursive query failed over the columns of a `C.utf8` dump](transfer/recursion_over_collated_columns_custody-1.md)
 - [interval-1: A refresh fails after the source has dropped one table and swapped two](transfer/refresh_after_drop_and_swap_interval-1.md)
 - [connector-7: A refresh failed directly after the source had swapped two tables](transfer/refresh_after_swapped_tables_connector-7.md)
