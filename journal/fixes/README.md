@@ -284,6 +284,7 @@
 - [leads-19: accept-data-loss discarded a commit whose rows had survived](recovery/surviving_prepare_leads-19.md)
 - [What a sync record proves](recovery/sync_record_proofs.md)
 - [volume-3: a temporary table made an empty table count as damaged](recovery/temporary_table_damages_empty_table_volume-3.md)
+- [stall-1: a follower that waited for a read did not notice its stalled disk](recovery/term_read_hides_a_stall_stall-1.md)
 - [K52, K53: writes did not resume within 3 s](recovery/time_until_writes_resume_K52.md)
 - [N24: a read error in a small file kept a replica from starting](recovery/unreadable_marker_N24.md)
 - [A short disk outage that also failed reads stopped the cluster beside a down node](recovery/unreadable_metadata_disk_blocks-5.md)

@@ -391,29 +391,31 @@ final class RaftLog implements LogStorage {
     if (file == null || index < firstIndex || index > lastIndex) {
       return null;
     }
+    if (isTermRead()) {
+      LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_UNKNOWN);
+      entry.setId(new LogId(index, getTerm(index)));
+      return entry;
+    }
     try {
       return file.getValue().readEntry(index);
     } catch (IOException e) {
-      return handleUnreadableEntry(index, e);
+      LOG.warn("Cannot read entry {} in {}: {}", index, directory, e.toString());
+      hasReadFailure = true;
+      // JRaft reports null as an error.
+      return null;
     }
   }
 
   /**
-   * Returns null, which JRaft reports as an error. Only where JRaft reads an entry for its term
-   * does it take null for a compacted entry, and then fail while it holds a replicator's lock. That
-   * caller gets an entry without content.
+   * Returns whether JRaft reads an entry only for its term. It then holds a lock, and takes null
+   * for a compacted entry, so that read must neither wait for the disk nor fail.
    */
-  private @Nullable LogEntry handleUnreadableEntry(long index, IOException cause) {
-    LOG.warn("Cannot read entry {} in {}: {}", index, directory, cause.toString());
-    hasReadFailure = true;
-    if (StackWalker.getInstance()
+  private static boolean isTermRead() {
+    // The frames are this method, getEntry and its caller.
+    return StackWalker.getInstance()
         .walk(
-            frames -> frames.noneMatch(frame -> frame.getMethodName().equals(JRAFT_TERM_READER)))) {
-      return null;
-    }
-    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_UNKNOWN);
-    entry.setId(new LogId(index, getTerm(index)));
-    return entry;
+            frames ->
+                frames.limit(3).anyMatch(frame -> frame.getMethodName().equals(JRAFT_TERM_READER)));
   }
 
   @Override

@@ -83,6 +83,29 @@ final class StalledDiskTest {
     }
   }
 
+  /**
+   * A heartbeat that was sent before the last append returned names an entry that is not cached.
+   */
+  @Test
+  void detectsAStallAfterAHeartbeatAsksForATerm(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int leaderId = cluster.getNode(1).getStatus().metadataLeaderId();
+      Replica<?> follower =
+          (Replica<?>) readField(cluster.getNode(leaderId % 3 + 1), "metadataService.replica");
+      // JRaft drops an entry from its own cache once it is applied.
+      Thread.sleep(Duration.ofMillis(500));
+      Object log = readField(follower, "session.disk.log");
+      Field lastEntry = log.getClass().getDeclaredField("lastEntry");
+      lastEntry.setAccessible(true);
+      lastEntry.set(log, null);
+      synchronized (findLastLogFile(follower)) {
+        accounts.commitInsert(leaderId, 0, 10);
+        waitUntil("the stall is detected", () -> !follower.getRunning().isCurrent());
+      }
+    }
+  }
+
   /** A recent stall is known issue N30. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
