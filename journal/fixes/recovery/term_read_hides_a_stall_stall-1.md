@@ -12,5 +12,6 @@ The failure did not repeat in about 300 runs. Clearing the cached entry gave the
 **Not chosen.** Making the test block only writes: a real disk can stall reads too.
 
 **Test.** `StalledDiskTest.detectsAStallAfterAHeartbeatAsksForATerm`; the same steps failed without the fix. The first test is unchanged.
+`RaftLogTest.keepsTermOfUnreadableEntryAndReportsIt` now expects the report from the read of the entry, and none from that of its term.
 
 **Cost.** A look at three stack frames for each entry that is read from a file; not measured. A term no longer reveals an unreadable entry, which is found when it is sent or applied.

@@ -131,8 +131,9 @@ final class RaftLogTest {
     LogManagerImpl manager = startLogManager(log, errors);
     try {
       assertThat(manager.getTerm(1)).isEqualTo(3);
-      assertThat(log.hasReadFailure()).isTrue();
+      assertThat(log.hasReadFailure()).as("the term was read from the file").isFalse();
       assertThat(manager.getEntry(1)).isNull();
+      assertThat(log.hasReadFailure()).isTrue();
       assertThat(errors).hasSize(1);
     } finally {
       manager.shutdown();
