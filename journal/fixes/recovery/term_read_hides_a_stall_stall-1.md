@@ -14,4 +14,4 @@ The failure did not repeat in about 300 runs. Clearing the cached entry gave the
 **Test.** `StalledDiskTest.detectsAStallAfterAHeartbeatAsksForATerm`; the same steps failed without the fix. The first test is unchanged.
 `RaftLogTest.keepsTermOfUnreadableEntryAndReportsIt` now expects the report from the read of the entry, and none from that of its term.
 
-**Cost.** A look at three stack frames for each entry that is read from a file; not measured. A term no longer reveals an unreadable entry, which is found when it is sent or applied.
+**Cost.** A look at three stack frames for each entry that is read from a file; not measured. A term no longer reveals an unreadable entry, which is found when it is sent or applied, or at the next start. A single replica can then miss the final snapshot that would have made that entry unnecessary, as for any other entry that nothing reads.
