@@ -20,7 +20,7 @@ final class CacheUpgradeTest {
       client.execute(
           "CREATE TABLE pallets AS SELECT id FROM generate_series(1, 200000) id; ANALYZE pallets");
       assertThat(countCacheHits(client)).isZero();
-      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
+      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
       assertThat(countCacheHits(client)).isPositive();
     }
   }

@@ -8,35 +8,29 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Reads the {@link Format4Fixture}. If this test fails, a change has broken stored data; do not
- * replace the fixture.
+ * Reads the {@link FormatFixture#FORMAT_4}. If this test fails, a change has broken stored data; do
+ * not replace the fixture.
  */
 class Format4Test {
   @Test
   void opensAndExtendsTheDirectoryOfAKilledNode() throws Exception {
-    try (TestCluster cluster = new TestCluster(1, Format4Fixture.SHARD_COUNT)) {
-      Format4Fixture.stopNode(cluster);
-      PathUtils.deleteDirectory(cluster.getDataDirectory(1));
-      extractDirectory("node", cluster.getDataDirectory(1));
-      cluster.startNodes();
+    try (TestCluster cluster = new TestCluster(1, FormatFixture.SHARD_COUNT)) {
+      FormatFixture.FORMAT_4.startStoredNode(cluster);
       try (SqlClient client = cluster.connectAs(1, "convoy")) {
         // Release 0.3.0 must parse a backup from before finalization, so no call has a signature.
-        assertThat(Format4Fixture.listDefinitions(client))
-            .containsExactlyElementsOf(Files.readAllLines(Format4Fixture.EXPECTED_DEFINITIONS));
+        assertThat(FormatFixture.listDefinitions(client))
+            .containsExactlyElementsOf(FormatFixture.FORMAT_4.readExpectedDefinitions());
       }
       checkDatabase(cluster);
       try (SqlClient client = cluster.connectAs(1, "convoy")) {
@@ -49,12 +43,11 @@ class Format4Test {
   }
 
   @ParameterizedTest
-  @CsvSource({"repository, " + Format4Fixture.SHARD_COUNT, "repository, 2", "directory, 2"})
+  @CsvSource({"repository, " + FormatFixture.SHARD_COUNT, "repository, 2", "directory, 2"})
   void restoresAndExtendsABackup(String option, int shardCount, @TempDir Path directory)
       throws Exception {
-    extractDirectory("backup-" + option, directory);
     try (TestCluster cluster = new TestCluster(1, shardCount)) {
-      Format4Fixture.runCommand(cluster, "restore", "--" + option + "=" + directory);
+      FormatFixture.FORMAT_4.restoreBackup(cluster, option, directory);
       checkDatabase(cluster);
     }
   }
@@ -109,29 +102,10 @@ class Format4Test {
   private static void checkDatabase(TestCluster cluster) throws IOException, SQLException {
     try (SqlClient client = cluster.connectAs(1, "convoy")) {
       // Release 0.3.0 printed no call with its signature.
-      assertThat(Format4Fixture.listDefinitions(client))
+      assertThat(FormatFixture.listDefinitions(client))
           .map(CallSignatures::removeClauses)
-          .containsExactlyElementsOf(Files.readAllLines(Format4Fixture.EXPECTED_DEFINITIONS));
-      assertThat(Format4Fixture.runChecks(client))
-          .containsExactlyElementsOf(Files.readAllLines(Format4Fixture.EXPECTED_RESULTS));
-      assertThat(client.queryRows("SELECT id FROM public.orders ORDER BY id"))
-          .containsExactly("1", "2");
-      for (String schemaName : Format4Fixture.SCHEMA_NAMES) {
-        client.execute("SET search_path = " + schemaName);
-        long rowCount = client.execute("UPDATE shipments SET lane = 1 WHERE lane IN (1, 3)");
-        client.execute("SET ROLE portal");
-        assertThat(client.queryRows("SELECT id FROM shipments"))
-            .isNotEmpty()
-            .hasSize((int) rowCount);
-        client.assertFails("42501", "SELECT cost FROM shipments");
-        client.execute("RESET ROLE");
-      }
-    }
-  }
-
-  private static void extractDirectory(String name, Path target) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(Format4Fixture.ARCHIVE)) {
-      PathUtils.copyDirectory(archive.getPath("/", name), target);
+          .containsExactlyElementsOf(FormatFixture.FORMAT_4.readExpectedDefinitions());
+      FormatFixture.FORMAT_4.checkRows(client);
     }
   }
 }

@@ -44,9 +44,9 @@ final class KnownUpgradeIssueTest {
   void renamesAKeyWhoseNameATableHasTaken(@TempDir Path directory) throws Exception {
     client.execute(
         "CREATE TABLE lanes (id integer CONSTRAINT depots PRIMARY KEY); CREATE TABLE depots (id integer)");
-    Format4Fixture.runCommand(cluster, "backup", "--directory=" + directory);
+    FormatFixture.runCommand(cluster, "backup", "--directory=" + directory);
     client.execute("DROP TABLE lanes, depots");
-    Format4Fixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=lanes");
+    FormatFixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=lanes");
     List<String> names =
         client.queryRows("SELECT conname FROM pg_constraint WHERE conrelid = 'lanes'::regclass");
     assertThat(names).hasSize(1);

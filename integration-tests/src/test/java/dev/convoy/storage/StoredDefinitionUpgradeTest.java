@@ -29,7 +29,7 @@ final class StoredDefinitionUpgradeTest {
   /** Starts a node on the data directory in the resource {@code archiveName}. */
   static TestCluster openArchive(String archiveName) throws IOException {
     TestCluster cluster = new TestCluster(1, 1);
-    Format4Fixture.stopNode(cluster);
+    FormatFixture.stopNode(cluster);
     PathUtils.deleteDirectory(cluster.getDataDirectory(1));
     try (FileSystem archive =
         FileSystems.newFileSystem(Path.of("src/test/resources", archiveName))) {
@@ -60,10 +60,10 @@ final class StoredDefinitionUpgradeTest {
       client.assertFails("0A000", ADD_DEFAULT);
       client.assertFails("0A000", "ALTER FUNCTION score(integer) RENAME TO rate");
 
-      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
-      List<String> definitions = Format4Fixture.listDefinitions(client);
-      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
-      assertThat(Format4Fixture.listDefinitions(client)).isEqualTo(definitions);
+      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
+      List<String> definitions = FormatFixture.listDefinitions(client);
+      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
+      assertThat(FormatFixture.listDefinitions(client)).isEqualTo(definitions);
       checkUnconvertedDefinitions(client);
       // tally-6: the stored caller keeps the scalar result.
       client.execute(CREATE_LIST_TAGS);
@@ -124,7 +124,7 @@ final class StoredDefinitionUpgradeTest {
               .formatted(ports));
       assertThat(client.queryValue(results)).isEqualTo(expected);
 
-      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
+      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
       client.execute(
           """
           CREATE OR REPLACE FUNCTION list_ports() RETURNS TABLE (name text) STABLE LANGUAGE sql AS 'TABLE ports';
@@ -132,12 +132,12 @@ final class StoredDefinitionUpgradeTest {
           CREATE VIEW port_names AS SELECT to_jsonb(port.*) FROM list_names() AS port""");
       assertThat(client.queryValue(results + ", port_names")).isEqualTo(expected + "|\"Oslo\"");
 
-      Format4Fixture.runCommand(cluster, "backup", "--directory=" + directory);
+      FormatFixture.runCommand(cluster, "backup", "--directory=" + directory);
       client.execute(
           """
           DROP VIEW port_rows, number_rows, port_names;
           DROP FUNCTION list_ports, list_names; DROP TABLE ports""");
-      Format4Fixture.runCommand(cluster, "restore", "--directory=" + directory);
+      FormatFixture.runCommand(cluster, "restore", "--directory=" + directory);
       assertThat(client.queryValue(results + ", port_names")).isEqualTo(expected + "|\"Oslo\"");
     }
   }
@@ -157,7 +157,7 @@ final class StoredDefinitionUpgradeTest {
           CREATE INDEX by_id ON bills (id) WHERE id > 0;
           CREATE FUNCTION get_label() RETURNS text RETURN 'by_id'::regclass::text || get_tax();
           CREATE VIEW bill_labels AS SELECT get_label() FROM bills""");
-      Format4Fixture.runCommand(source, "backup", "--directory=" + directory);
+      FormatFixture.runCommand(source, "backup", "--directory=" + directory);
     }
     try (TestCluster target = openArchive("format-4/references.zip");
         SqlClient client = target.connectAs(1, "convoy")) {
@@ -166,7 +166,7 @@ final class StoredDefinitionUpgradeTest {
               "restore", "--directory=" + directory, "--hosts=127.0.0.1:" + target.getSqlPort(1));
       assertThat(restore.exitStatus()).as(restore.output()).isEqualTo(3);
       assertThat(restore.output()).contains("get_total", "before finalize-upgrade");
-      assertThat(Format4Fixture.listDefinitions(client)).noneMatch(sql -> sql.contains("USING '"));
+      assertThat(FormatFixture.listDefinitions(client)).noneMatch(sql -> sql.contains("USING '"));
       assertThat(client.queryValue("TABLE bill_labels")).isEqualTo("by_id2");
     }
   }
@@ -185,11 +185,11 @@ final class StoredDefinitionUpgradeTest {
           "55000",
           "CREATE VIEW public.mixed WITH (names_as_text) AS SELECT coalesce(current_user, 'none')");
 
-      Format4Fixture.runCommand(cluster, "admin", "finalize-upgrade");
+      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
       assertThat(client.queryValue(lengths)).isEqualTo("100|63");
-      Format4Fixture.runCommand(cluster, "backup", "--directory=" + directory);
+      FormatFixture.runCommand(cluster, "backup", "--directory=" + directory);
       client.execute("DROP TABLE notes, role_oids CASCADE; DROP ROLE clerk");
-      Format4Fixture.runCommand(cluster, "restore", "--directory=" + directory);
+      FormatFixture.runCommand(cluster, "restore", "--directory=" + directory);
       assertThat(client.queryValue(lengths)).isEqualTo("100|63");
     }
   }

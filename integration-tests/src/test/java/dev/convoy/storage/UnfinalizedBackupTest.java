@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,13 +19,8 @@ final class UnfinalizedBackupTest {
 
   @BeforeAll
   static void startCluster() throws IOException, SQLException {
-    cluster = new TestCluster(1, Format4Fixture.SHARD_COUNT);
-    Format4Fixture.stopNode(cluster);
-    PathUtils.deleteDirectory(cluster.getDataDirectory(1));
-    try (FileSystem archive = FileSystems.newFileSystem(Format4Fixture.ARCHIVE)) {
-      PathUtils.copyDirectory(archive.getPath("/node"), cluster.getDataDirectory(1));
-    }
-    cluster.startNodes();
+    cluster = new TestCluster(1, FormatFixture.SHARD_COUNT);
+    FormatFixture.FORMAT_4.startStoredNode(cluster);
     client = cluster.connectAs(1, "convoy");
     assertThat(client.queryValue("SHOW convoy.cluster_version")).isEqualTo("4");
   }
@@ -63,9 +55,9 @@ final class UnfinalizedBackupTest {
       assertThat(marker.assertFails("55000", "COPY parcels FROM STDIN"))
           .contains("finalize-upgrade");
     }
-    Format4Fixture.runCommand(cluster, "backup", "--directory=" + directory);
+    FormatFixture.runCommand(cluster, "backup", "--directory=" + directory);
     client.execute("DROP TABLE parcels");
-    Format4Fixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=parcels");
+    FormatFixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=parcels");
     assertThat(client.queryRows("TABLE parcels")).containsExactly("1");
   }
 
@@ -73,9 +65,9 @@ final class UnfinalizedBackupTest {
   void translatesTheOidsInARepository(@TempDir Path directory) throws SQLException {
     client.execute(
         "CREATE TABLE lanes (id integer); CREATE TABLE events (relation regclass); INSERT INTO events VALUES ('lanes')");
-    Format4Fixture.runCommand(cluster, "backup", "--repository=" + directory);
+    FormatFixture.runCommand(cluster, "backup", "--repository=" + directory);
     client.execute("DROP TABLE lanes, events");
-    Format4Fixture.runCommand(
+    FormatFixture.runCommand(
         cluster, "restore", "--repository=" + directory, "--table=lanes", "--table=events");
     assertThat(client.queryRows("TABLE events")).containsExactly("lanes");
   }

@@ -15,26 +15,72 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /**
- * What release 0.3.0 stores: the data directory of a killed node, a backup repository and a logical
- * backup of one database. {@link #main} has written them; a later format gets a fixture of its own.
+ * What a release stores: the data directory of a killed node, a backup repository and a logical
+ * backup of one database. {@link #main} has written them with that release. Each fixture has the
+ * objects and checks of the earlier ones, followed by its own.
  */
-final class Format4Fixture {
-  private static final Path DIRECTORY = Path.of("src/test/resources/format-4");
-  static final Path ARCHIVE = DIRECTORY.resolve("stored-data.zip");
-  static final Path EXPECTED_RESULTS = DIRECTORY.resolve("expected.txt");
-  static final Path EXPECTED_DEFINITIONS = DIRECTORY.resolve("definitions.txt");
+enum FormatFixture {
+  FORMAT_4("format-4"),
+  FORMAT_5("format-5");
+
   static final int SHARD_COUNT = 3;
 
   /** Both have the objects of objects.sql: one in the Raft snapshots, and one only in the logs. */
-  static final List<String> SCHEMA_NAMES = List.of("in_snapshot", "in_log");
+  private static final List<String> SCHEMA_NAMES = List.of("in_snapshot", "in_log");
 
-  private Format4Fixture() {}
+  private final String directoryName;
+
+  FormatFixture(String directoryName) {
+    this.directoryName = directoryName;
+  }
+
+  Path getArchive() {
+    return getFile("stored-data.zip");
+  }
+
+  List<String> readExpectedDefinitions() throws IOException {
+    return Files.readAllLines(getFile("definitions.txt"));
+  }
+
+  /** Replaces the data directory of the only node of {@code cluster} by the stored one. */
+  void startStoredNode(TestCluster cluster) throws IOException {
+    stopNode(cluster);
+    PathUtils.deleteDirectory(cluster.getDataDirectory(1));
+    extractDirectory("node", cluster.getDataDirectory(1));
+    cluster.startNodes();
+  }
+
+  /**
+   * Restores the backup that {@code --option} has written, after extracting it to {@code
+   * directory}.
+   */
+  void restoreBackup(TestCluster cluster, String option, Path directory) throws IOException {
+    extractDirectory("backup-" + option, directory);
+    runCommand(cluster, "restore", "--" + option + "=" + directory);
+  }
+
+  /** Compares the answers with the recorded ones, and then updates rows under a policy. */
+  void checkRows(SqlClient client) throws IOException, SQLException {
+    assertThat(runChecks(client))
+        .containsExactlyElementsOf(Files.readAllLines(getFile("expected.txt")));
+    assertThat(client.queryRows("SELECT id FROM public.orders ORDER BY id"))
+        .containsExactly("1", "2");
+    for (String schemaName : SCHEMA_NAMES) {
+      client.execute("SET search_path = " + schemaName);
+      long rowCount = client.execute("UPDATE shipments SET lane = 1 WHERE lane IN (1, 3)");
+      client.execute("SET ROLE portal");
+      assertThat(client.queryRows("SELECT id FROM shipments")).isNotEmpty().hasSize((int) rowCount);
+      client.assertFails("42501", "SELECT cost FROM shipments");
+      client.execute("RESET ROLE");
+    }
+  }
 
   static List<String> listDefinitions(SqlClient client) throws SQLException {
     client.execute("RESET search_path");
@@ -44,7 +90,7 @@ final class Format4Fixture {
   }
 
   /** Returns the rows or the SQLSTATE of each statement of checks.sql. Advances the sequences. */
-  static List<String> runChecks(SqlClient client) throws IOException, SQLException {
+  private List<String> runChecks(SqlClient client) throws IOException, SQLException {
     client.execute("SET TIME ZONE 'UTC'");
     List<String> results = new ArrayList<>();
     for (String schemaName : SCHEMA_NAMES) {
@@ -76,11 +122,15 @@ final class Format4Fixture {
         .getCheckedOutput();
   }
 
-  /** Writes the fixture. Run it in the module's directory. */
+  /** Writes the fixture that {@code arguments[0]} names. Run it in the module's directory. */
   public static void main(String[] arguments) throws Exception {
-    Files.deleteIfExists(ARCHIVE);
+    valueOf(arguments[0]).writeArchive();
+  }
+
+  private void writeArchive() throws Exception {
+    Files.deleteIfExists(getArchive());
     try (TestCluster cluster = new TestCluster(1, SHARD_COUNT - 1);
-        FileSystem archive = FileSystems.newFileSystem(ARCHIVE, Map.of("create", true))) {
+        FileSystem archive = FileSystems.newFileSystem(getArchive(), Map.of("create", true))) {
       writeSnapshots(cluster);
       writeLogTails(cluster);
       for (Path directory : listPaths(cluster, "work")) {
@@ -96,7 +146,7 @@ final class Format4Fixture {
     }
   }
 
-  private static void writeSnapshots(TestCluster cluster) throws Exception {
+  private void writeSnapshots(TestCluster cluster) throws Exception {
     stopNode(cluster);
     // With this limit, a replica saves a snapshot within a second of each entry.
     TestCluster.runConvoy(
@@ -121,14 +171,14 @@ final class Format4Fixture {
   }
 
   /** Kills the node while a transaction is open. */
-  private static void writeLogTails(TestCluster cluster) throws IOException, SQLException {
+  private void writeLogTails(TestCluster cluster) throws IOException, SQLException {
     List<Path> snapshots = listPaths(cluster, "snapshot_\\d+");
     assertThat(snapshots).hasSizeGreaterThan(SHARD_COUNT);
     cluster.startNodes();
     try (SqlClient client = cluster.connectAs(1, "convoy")) {
       createObjects(client, SCHEMA_NAMES.getLast());
-      Files.write(EXPECTED_RESULTS, runChecks(client));
-      Files.write(EXPECTED_DEFINITIONS, listDefinitions(client));
+      Files.write(getFile("expected.txt"), runChecks(client));
+      Files.write(getFile("definitions.txt"), listDefinitions(client));
       client.execute(
           "BEGIN; DELETE FROM in_log.shipments WHERE id % 2 = 0; TABLE in_log.shipments");
       ProcessHandle node = cluster.getProcess(1);
@@ -150,8 +200,7 @@ final class Format4Fixture {
     }
   }
 
-  private static void createObjects(SqlClient client, String schemaName)
-      throws IOException, SQLException {
+  private void createObjects(SqlClient client, String schemaName) throws IOException, SQLException {
     client.execute(
         """
         CREATE SCHEMA %1$s; SET search_path = %1$s; GRANT USAGE ON SCHEMA %1$s TO portal;
@@ -163,10 +212,22 @@ final class Format4Fixture {
     }
   }
 
-  private static List<String> readStatements(String fileName) throws IOException {
-    return Splitter.on(";\n")
-        .omitEmptyStrings()
-        .splitToList(Files.readString(DIRECTORY.resolve(fileName)));
+  private List<String> readStatements(String fileName) throws IOException {
+    StringBuilder script = new StringBuilder();
+    for (FormatFixture fixture : EnumSet.range(FORMAT_4, this)) {
+      script.append(Files.readString(fixture.getFile(fileName)));
+    }
+    return Splitter.on(";\n").omitEmptyStrings().splitToList(script);
+  }
+
+  private Path getFile(String fileName) {
+    return Path.of("src/test/resources", directoryName, fileName);
+  }
+
+  private void extractDirectory(String name, Path target) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(getArchive())) {
+      PathUtils.copyDirectory(archive.getPath("/", name), target);
+    }
   }
 
   private static List<Path> listPaths(TestCluster cluster, String namePattern) throws IOException {

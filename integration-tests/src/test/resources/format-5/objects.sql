@@ -1,0 +1,13 @@
+CREATE FUNCTION get_rate(weight numeric) RETURNS numeric RETURN weight * 2;
+CREATE VIEW rates AS SELECT get_rate(3) AS rate, 'booked'::status AS status;
+CREATE TABLE quotes (id serial PRIMARY KEY, rate numeric DEFAULT get_rate(4) CHECK (get_rate(rate) > 0));
+ALTER FUNCTION get_rate RENAME TO get_price;
+CREATE FUNCTION get_price(weight integer) RETURNS numeric RETURN -1;
+CREATE FUNCTION count_orders(OUT order_count bigint) LANGUAGE sql STABLE SET search_path = public AS 'SELECT count(*) FROM orders';
+CREATE FUNCTION list_quotes() RETURNS SETOF quotes BEGIN ATOMIC SELECT * FROM quotes; END;
+INSERT INTO quotes SELECT FROM generate_series(1, 3);
+SELECT setval('quotes_id_seq', 500);
+INSERT INTO quotes DEFAULT VALUES;
+SELECT setval('quotes_id_seq', 10);
+CREATE INDEX first_events ON events (code) WHERE code ~ '[[:upper:]]-1.$';
+ALTER ROLE ann IN DATABASE convoy SET lock_timeout = '2min';
