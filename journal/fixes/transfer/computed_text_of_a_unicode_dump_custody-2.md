@@ -6,7 +6,7 @@ Found by independent test, custody-2.
 
 **Cause.** Only text columns can carry a collation, as in [archive-1](unicode_default_of_a_dump_archive-1.md). The check for a collated domain did not follow its base.
 
-**Fix.** It follows the base now. The rest is open with archive-1, and the import's message names it. Release 0.3.0 gave all such text `C`, the columns too.
+**Fix.** It follows the base now. Imported definitions keep their meaning by the fix of archive-1. The user's own statements remain open with it, and the import's message names that. Release 0.3.0 gave all such text `C`, the columns too.
 
 **Test.** `ImportedMeaningTest.keepsTheDefaultCollationOfUnicode`; the domain's case was seen to fail without the fix.
 

@@ -137,7 +137,7 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
     return context.NOT_EQUAL() != null ? "<>" : context.getText();
   }
 
-  private static String getSymbol(PostgresParser.OtherOperatorContext context) {
+  static String getSymbol(PostgresParser.OtherOperatorContext context) {
     return context.symbol == null
         ? context.getText()
         : context.symbol.getText().replace("!=", "<>");

@@ -43,6 +43,11 @@ public final class FunctionRegistry {
     return TABLE.containsFunction(name);
   }
 
+  /** Returns the result type of each overload of {@code name}, or none if one is polymorphic. */
+  public static List<SqlType> listFixedResultTypes(String name) {
+    return TABLE.listFixedResultTypes(name);
+  }
+
   /**
    * Chooses an overload. The caller converts the arguments to its argument types. Raises 42883 or
    * 42725.

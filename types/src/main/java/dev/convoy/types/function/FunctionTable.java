@@ -87,6 +87,12 @@ final class FunctionTable {
     return overloads.containsKey(name) || templates.containsKey(name);
   }
 
+  List<SqlType> listFixedResultTypes(String name) {
+    return templates.containsKey(name)
+        ? List.of()
+        : overloads.getOrDefault(name, List.of()).stream().map(Overload::getResultType).toList();
+  }
+
   /** Raises 42883 if no overload accepts {@code types}, and 42725 if none is the best. */
   Overload findOverload(String name, List<SqlType> types) {
     for (Template template : templates.getOrDefault(name, List.of())) {

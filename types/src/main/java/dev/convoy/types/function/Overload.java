@@ -43,6 +43,10 @@ final class Overload {
     requiredCount = parameterTypes.size();
   }
 
+  SqlType getResultType() {
+    return resultType;
+  }
+
   /** Makes the parameters after the first {@code count} optional. */
   Overload requireOnly(int count) {
     requiredCount = count;

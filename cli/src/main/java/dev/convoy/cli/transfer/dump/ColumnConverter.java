@@ -6,10 +6,10 @@ import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.table.TableColumn;
 import dev.convoy.server.subscription.TypeMapping;
+import dev.convoy.types.SqlException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,7 +17,6 @@ import java.util.regex.Pattern;
  * Chooses the type and the constraints of each dumped column.
  *
  * @param textColumnNames the columns that may lose their type or collation
- * @param keepsUnicodeDefault whether a column without COLLATE gets the collation C.utf8
  * @param deferredDefaults collects the defaults that are invalid before the tables are created
  */
 record ColumnConverter(
@@ -26,7 +25,7 @@ record ColumnConverter(
     DumpedViews views,
     DumpedSequences sequences,
     DumpedObjects objects,
-    BooleanSupplier keepsUnicodeDefault,
+    DumpedCollation defaultCollation,
     DumpReport report,
     List<DeferredDefault> deferredDefaults) {
   /**
@@ -47,7 +46,7 @@ record ColumnConverter(
     Optional<String> storedType = findStoredType(label, column.type());
     String collation =
         column.collation() == null
-                && keepsUnicodeDefault.getAsBoolean()
+                && defaultCollation.keepsUnicode()
                 && hasDefaultCollation(column.type())
             ? DumpedCollation.UNICODE_NAME
             : column.collation();
@@ -62,12 +61,15 @@ record ColumnConverter(
     String defaultSql = column.defaultSql();
     if (defaultSql != null) {
       Matcher literal = CAST_LITERAL.matcher(defaultSql);
+      Optional<String> collatedSql = tryAddCollations(defaultSql);
       if (storedType.isEmpty() && literal.matches()) {
         constraints += " DEFAULT " + literal.group(1);
       } else if (storedType.isPresent()
           && objects.findOmittedCall(defaultSql).isEmpty()
-          && isValidDefault("(" + sequences.replaceCalls(defaultSql) + ")::" + storedType.get())) {
-        constraints += " DEFAULT " + defaultSql;
+          && collatedSql.isPresent()
+          && isValidDefault(
+              "(" + sequences.replaceCalls(collatedSql.get()) + ")::" + storedType.get())) {
+        constraints += " DEFAULT " + collatedSql.get();
       } else {
         // A type with a schema may be a domain, whose default would apply.
         boolean changesWrites =
@@ -78,6 +80,15 @@ record ColumnConverter(
       }
     }
     return new TableColumn(column.name(), storedType.orElse("text"), constraints);
+  }
+
+  /** A default for which this fails is deferred, and then reported with the reason. */
+  private Optional<String> tryAddCollations(String defaultSql) {
+    try {
+      return Optional.of(defaultCollation.addClauses(defaultSql));
+    } catch (SqlException _) {
+      return Optional.empty();
+    }
   }
 
   private boolean hasDefaultCollation(String type) throws SQLException {

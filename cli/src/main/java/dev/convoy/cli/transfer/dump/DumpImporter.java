@@ -115,7 +115,7 @@ public final class DumpImporter {
   private final Map<String, String> primaryKeyNames = new HashMap<>();
   private final Map<String, String> parentByPartition = new LinkedHashMap<>();
   private final List<DumpedRows.Section> sections = new ArrayList<>();
-  private final DumpedCollation collation = new DumpedCollation();
+  private final DumpedCollation collation;
   private final DumpedOwners owners = new DumpedOwners();
   private final DumpedSequences sequences = new DumpedSequences();
   private final DumpedPolicies policies = new DumpedPolicies(owners);
@@ -133,7 +133,8 @@ public final class DumpImporter {
 
   public DumpImporter(Path path, Client client, DumpOptions options, List<String> textColumnNames) {
     this.options = options;
-    objects = new DumpedObjects(client);
+    collation = new DumpedCollation(options.acceptsByteOrderText);
+    objects = new DumpedObjects(client, collation);
     views = new DumpedViews(namespaces, objects, policies);
     converter =
         new ColumnConverter(
@@ -142,7 +143,7 @@ public final class DumpImporter {
             views,
             sequences,
             objects,
-            () -> collation.isUnicode() && !options.acceptsByteOrderText,
+            collation,
             report,
             new ArrayList<>());
     this.path = path;
@@ -239,8 +240,8 @@ public final class DumpImporter {
         && !collation.isKept()
         && tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
       System.out.println(
-          collation.isUnicode()
-              ? "The text columns have the collation \"C.utf8\". Literals, text from json, jsonb and enums, and the checks of domains have \"C\", whose letters are ASCII: write upper('ä' COLLATE \"C.utf8\")."
+          collation.keepsUnicode()
+              ? "The text columns and the imported definitions have the collation \"C.utf8\". In your own statements, literals and text from json, jsonb and enums have \"C\", whose letters are ASCII: write upper('ä' COLLATE \"C.utf8\")."
               : "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was. To have that checked, use pg_dump --create.");
     }
     return !report.printWriteDifferences();
@@ -256,7 +257,7 @@ public final class DumpImporter {
   private Optional<String> tryDefinition(String sql) throws SQLException {
     Optional<String> reason =
         sql.startsWith("COMMENT ") ? Optional.empty() : objects.findOmittedCall(sql);
-    return reason.isPresent() ? reason : client.tryExecute(objects.qualifyCalls(sql));
+    return reason.isPresent() ? reason : objects.tryExecute(List.of(sql));
   }
 
   private void addDefault(ColumnConverter.DeferredDefault deferred) throws SQLException {
@@ -365,6 +366,7 @@ public final class DumpImporter {
   private void collectStatement(DumpScanner.DumpStatement statement) throws SQLException {
     String sql = types.expandStatement(statement.sql());
     Optional<DumpedTable> table = DumpedTable.parseStatement(sql);
+    collation.collectDefinition(sql);
     Matcher matcher = PRIMARY_KEY.matcher(sql);
     if (table.isPresent()) {
       session.checkLiterals(sql);
@@ -504,6 +506,7 @@ public final class DumpImporter {
       throw new IllegalArgumentException(
           "the file creates the table " + table.name() + " twice; import one dump at a time");
     }
+    collation.collectTable(TableLabel.parse(label), table.columns());
     definitions.put(
         label, new DumpedTable(table.schema(), label, table.columns(), table.constraints()));
     table

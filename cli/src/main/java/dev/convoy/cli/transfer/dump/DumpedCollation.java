@@ -1,8 +1,14 @@
 package dev.convoy.cli.transfer.dump;
 
+import dev.convoy.cli.transfer.client.TableLabel;
+import dev.convoy.parser.DefaultCollationRewriter;
+import dev.convoy.parser.SourceDefinitions;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.server.subscription.TypeMapping;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -15,7 +21,41 @@ final class DumpedCollation {
           " (?<option>LOCALE|LC_COLLATE|LC_CTYPE|ICU_LOCALE|BUILTIN_LOCALE) = '(?<name>[^']*+)'");
 
   private final List<String> locales = new ArrayList<>();
+  private final SourceDefinitions definitions = new SourceDefinitions();
+  private final DefaultCollationRewriter rewriter = new DefaultCollationRewriter(definitions);
+  private final boolean acceptsByteOrderText;
   private boolean isUnicode;
+
+  DumpedCollation(boolean acceptsByteOrderText) {
+    this.acceptsByteOrderText = acceptsByteOrderText;
+  }
+
+  /** Records {@code sql} if it creates a domain, function or view. */
+  void collectDefinition(String sql) {
+    if (keepsUnicode() && sql.startsWith("CREATE ")) {
+      definitions.addDefinition(sql);
+    }
+  }
+
+  void collectTable(TableLabel label, List<DumpedTable.Column> columns) {
+    if (keepsUnicode()) {
+      Map<String, String> types = new LinkedHashMap<>();
+      for (DumpedTable.Column column : columns) {
+        types.put(
+            column.name(),
+            column.type() + (column.collation() == null ? "" : " COLLATE " + column.collation()));
+      }
+      definitions.addTable(new QualifiedName(label.schema(), label.name()), types);
+    }
+  }
+
+  /**
+   * Returns the statement or expression {@code sql} with the COLLATE clauses that keep its meaning.
+   * Raises 0A000 if they are unknown.
+   */
+  String addClauses(String sql) {
+    return keepsUnicode() ? rewriter.rewriteDefinition(sql) : sql;
+  }
 
   /** Records the locales if {@code sql} is CREATE DATABASE. */
   void collectStatement(String sql) {
@@ -40,9 +80,9 @@ final class DumpedCollation {
     return option.group("option").endsWith("_LOCALE");
   }
 
-  /** Returns whether the letters of the dumped database are those of C.utf8. */
-  boolean isUnicode() {
-    return isUnicode;
+  /** Returns whether text with the default collation gets C.utf8. */
+  boolean keepsUnicode() {
+    return isUnicode && !acceptsByteOrderText;
   }
 
   /** Returns whether the dump shows that its text compares as it does in the cluster. */

@@ -6,9 +6,11 @@ import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.function.StringFunctions;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -57,6 +59,7 @@ final class DumpedObjects {
   }
 
   private final Client client;
+  private final DumpedCollation collation;
   private final Map<String, Definition> definitionsBySql = new LinkedHashMap<>();
   private final List<Definition> created = new ArrayList<>();
   private final List<String> undoStatements = new ArrayList<>();
@@ -64,13 +67,17 @@ final class DumpedObjects {
   /** Why each definition is left out. */
   private final Map<Definition, String> failures = new LinkedHashMap<>();
 
+  /** The definitions that are left out because no COLLATE clause keeps their meaning. */
+  private final Set<Definition> collationFailures = new HashSet<>();
+
   /** Matches a conversion to the target type of each cast that is left out, unless of a literal. */
   private final List<Pattern> omittedCasts = new ArrayList<>();
 
   private CallQualifier qualifier = new CallQualifier(Set.of());
 
-  DumpedObjects(Client client) {
+  DumpedObjects(Client client, DumpedCollation collation) {
     this.client = client;
+    this.collation = collation;
   }
 
   /** Returns false unless {@code sql} creates a type or function. */
@@ -136,9 +143,36 @@ final class DumpedObjects {
     return qualifier.qualifyCalls(sql);
   }
 
+  /** Runs dumped {@code statements} in one transaction, or returns why they are left out. */
+  Optional<String> tryExecute(List<String> statements) throws SQLException {
+    try {
+      return client.tryExecute(
+          qualifyCalls(
+              statements.stream().map(collation::addClauses).collect(Collectors.joining("; "))));
+    } catch (SqlException failure) {
+      return Optional.of(String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private Definition addCollations(Definition definition) {
+    String sql = definition.formatCreation("CREATE", definition.name());
+    try {
+      return new Definition(
+          definition.kind(),
+          definition.schema(),
+          definition.name(),
+          collation.addClauses(sql).substring(sql.length() - definition.restSql().length()));
+    } catch (SqlException failure) {
+      failures.put(definition, String.valueOf(failure.getMessage()));
+      collationFailures.add(definition);
+      return definition;
+    }
+  }
+
   /** Passes each domain that the cluster refuses to {@code replacedDomains}. */
   void createObjects(DumpedDomains replacedDomains, DumpedViews views, DumpReport report)
       throws SQLException {
+    definitionsBySql.replaceAll((_, definition) -> addCollations(definition));
     for (Definition definition : definitionsBySql.values()) {
       if (definition.isFunction() && views.readsParentOnly(definition.restSql())) {
         failures.put(definition, DumpedViews.PARENT_ONLY_REASON);
@@ -213,6 +247,7 @@ final class DumpedObjects {
     int failureCount = failures.size();
     for (Definition function : List.copyOf(failures.keySet())) {
       if (function.isFunction()
+          && !collationFailures.contains(function)
           && (!tryOmitCaller(function) || bindsNoOmittedCall(function))
           && !usesOmittedCast(function.restSql())
           && !views.readsParentOnly(function.restSql())

@@ -82,18 +82,17 @@ final class DumpedPolicies {
       throws SQLException {
     for (String table : Sets.intersection(policiesByTable.keySet(), createdTables)) {
       List<Policy> policies = policiesByTable.get(table);
-      String sql =
-          String.join(
-              "; ",
-              policies.stream()
-                  .map(
-                      policy ->
-                          "CREATE POLICY "
-                              + policy.quotedName()
-                              + " ON "
-                              + TableLabel.qualifyName(table)
-                              + policy.clausesSql())
-                  .toList());
+      List<String> statements =
+          policies.stream()
+              .map(
+                  policy ->
+                      "CREATE POLICY "
+                          + policy.quotedName()
+                          + " ON "
+                          + TableLabel.qualifyName(table)
+                          + policy.clausesSql())
+              .toList();
+      String sql = String.join("; ", statements);
       Optional<String> failure =
           policies.stream()
                   .anyMatch(
@@ -108,7 +107,7 @@ final class DumpedPolicies {
                   ? Optional.of(DumpedViews.PARENT_ONLY_REASON)
                   : objects.findOmittedCall(sql);
       if (failure.isEmpty()) {
-        failure = client.tryExecute(objects.qualifyCalls(sql));
+        failure = objects.tryExecute(statements);
       }
       failure.ifPresent(
           reason ->

@@ -131,7 +131,7 @@ final class DumpedViews {
                   () ->
                       policies.findBypassedTable(
                           view, importingRole, table -> isReadAsOwner(table, sql, readRelations)));
-      return reason.isPresent() ? reason : client.tryExecute(objects.qualifyCalls(converted));
+      return reason.isPresent() ? reason : objects.tryExecute(List.of(converted));
     } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
     }
