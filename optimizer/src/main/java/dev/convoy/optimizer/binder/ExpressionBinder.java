@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.types.ImmutableLists;
+import java.util.stream.Stream;
 import com.google.common.primitives.Longs;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SortItem;
@@ -161,13 +163,20 @@ final class ExpressionBinder {
   /** Lets COLLATE "C" on one of {@code terms} override the collations of the other operands. */
   List<Expression> applyExplicitCollation(List<Term> terms, List<Expression> operands) {
     return CollatedCalls.hasCollation(operands)
-            && terms.stream()
-                .anyMatch(
-                    term ->
-                        term instanceof Term.Collated(_, String name)
-                            && Collation.resolveName(name) == null)
+            && terms.stream().anyMatch(ExpressionBinder::hasExplicitByteOrder)
         ? operands.stream().map(operand -> applyCollation(operand, "C")).toList()
         : operands;
+  }
+
+  /** Returns {@code type}, the common one of several operands, under the rule above. */
+  static SqlType applyExplicitCollation(Stream<Term> terms, SqlType type) {
+    return type.isCollatable() && terms.anyMatch(ExpressionBinder::hasExplicitByteOrder)
+        ? UserTypes.applyCollation(type, "C")
+        : type;
+  }
+
+  private static boolean hasExplicitByteOrder(Term term) {
+    return term instanceof Term.Collated(_, String name) && Collation.resolveName(name) == null;
   }
 
   List<Expression> bindOperands(List<Term> terms) {
@@ -277,7 +286,10 @@ final class ExpressionBinder {
     }
     // PostgreSQL gives the ELSE branch priority in choosing the result type.
     branches.addFirst(bindTerm(caseWhen.otherwise()));
-    List<Expression> converted = new DomainArrays(context).convertLiterals("coalesce", branches);
+    List<Expression> converted =
+        applyExplicitCollation(
+            ImmutableLists.concatenate(caseWhen.results(), List.of(caseWhen.otherwise())),
+            new DomainArrays(context).convertLiterals("coalesce", branches));
     List<Expression> results = context.factory.unify("CASE", converted);
     List<Expression> operands = new ArrayList<>();
     for (int index = 0; index < conditions.size(); index++) {

@@ -84,8 +84,10 @@ final class QueryBinder {
                 index ->
                     context.ids.createColumn(
                         "column" + (index + 1),
-                        context.factory.getCommonType(
-                            "VALUES", rows.stream().map(row -> row.get(index)).toList())))
+                        ExpressionBinder.applyExplicitCollation(
+                            values.rows().stream().map(terms -> terms.get(index)),
+                            context.factory.getCommonType(
+                                "VALUES", rows.stream().map(row -> row.get(index)).toList()))))
             .toList();
     List<SqlType> types = columns.stream().map(Column::type).toList();
     return Relation.create(

@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.SelectItem;
+import dev.convoy.parser.syntax.Term;
+import java.util.stream.Stream;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -49,10 +52,25 @@ final class SetOperationBinder {
     return IntStream.range(0, columnCount)
         .mapToObj(
             index ->
-                context.factory.getCommonType(
-                    operatorName,
-                    operands.stream().map(operand -> operand.values().get(index)).toList()))
+                ExpressionBinder.applyExplicitCollation(
+                    operation.operands().stream().flatMap(operand -> streamTerms(operand, index)),
+                    context.factory.getCommonType(
+                        operatorName,
+                        operands.stream().map(operand -> operand.values().get(index)).toList())))
         .toList();
+  }
+
+  /** Returns the terms of the column {@code index} of {@code query}, unless a star precedes it. */
+  private static Stream<Term> streamTerms(Query query, int index) {
+    return switch (query.body()) {
+      case Query.Select select ->
+          select.items().stream()
+              .map(SelectItem::term)
+              .takeWhile(term -> !(term instanceof Term.Star))
+              .skip(index)
+              .limit(1);
+      case Query.ValueRows _, Query.SetOperation _ -> Stream.empty();
+    };
   }
 
   static List<PlanNode> coerceOperands(

@@ -132,6 +132,12 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
    * elsewhere.
    */
   List<Expression> completeRow(List<Integer> ordinals, List<Expression> values) {
+    // INSERT ... SELECT $1 assigns a placeholder that has not passed bindValue.
+    for (int index = 0; index < ordinals.size(); index++) {
+      var _ =
+          context.parameters.deferAssignment(
+              values.get(index), descriptor.columns().get(ordinals.get(index)));
+    }
     context.parameters.completeAssignments();
     return IntStream.range(0, getColumnCount())
         .mapToObj(

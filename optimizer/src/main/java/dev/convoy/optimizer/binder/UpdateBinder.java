@@ -46,9 +46,10 @@ final class UpdateBinder {
     FromBinder.Source source = selectRows(scan, commands, update.from(), update.where());
     if (context.parameters.isOrderedInference()) {
       writes.scope.block().clause = Clause.RETURNING;
-      var _ =
-          new SelectList(writes.scope.withNamespace(source.namespace()), update.returning())
-              .bindValues(true);
+      // A parameter that is a whole item becomes text before SET can give it another type.
+      new SelectList(writes.scope.withNamespace(source.namespace()), update.returning())
+          .bindValues(true)
+          .forEach(value -> context.parameters.inferTypes(context.resolveUnknown(value)));
     }
     PlanBuilder builder = new PlanBuilder(context, source.plan());
     List<Column> newRow =
