@@ -46,7 +46,7 @@ final class Block {
    */
   boolean isInAggregate;
 
-  /** Whether this is a SELECT without FROM. */
+  /** Whether this is a SELECT without FROM, or the rows of VALUES are being bound. */
   boolean lacksFromClause;
 
   /** The failure to raise if a set-returning call gives such a SELECT several rows. */

@@ -167,6 +167,16 @@ final class DeferredValues {
                     && containsSequenceCall(shared));
   }
 
+  /** As {@link #containsSequenceCall}, and includes the calls of subqueries. */
+  boolean dependsOnSequence(Expression expression) {
+    return containsSequenceCall(expression)
+        || getMissingColumns(expression, Set.of()).stream()
+        .anyMatch(
+            column ->
+                sources.get(column) instanceof DeferredValue.Subplan source
+                    && SequenceOrder.usesSequence(source.plan()));
+  }
+
   private boolean containsSource(Expression expression, Predicate<DeferredValue> predicate) {
     return !sources.isEmpty()
         && Expressions.containsMatch(

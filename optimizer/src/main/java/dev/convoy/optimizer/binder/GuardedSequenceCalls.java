@@ -1,5 +1,12 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.WorkTableScan;
+import dev.convoy.plan.node.With;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -23,11 +30,23 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Keeps a subquery expression from changing a sequence for rows that do not evaluate it. The
- * optimizer may ignore the guard of an Apply, and runs an uncorrelated subquery even if no row
- * reads it. So the calls themselves get the condition.
+ * Keeps a subquery expression from changing a sequence for rows that do not evaluate it, or before
+ * the calls of its only row. The optimizer may ignore the guard of an Apply, and runs an
+ * uncorrelated subquery first, even if no row reads it. So the calls themselves get the condition.
  */
-record GuardedSequenceCalls(BindingContext context) {
+final class GuardedSequenceCalls {
+  private final BindingContext context;
+
+  /** The columns that the conditions above the current node read. */
+  private final Set<Column> conditionColumns = new HashSet<>();
+
+  /** The columns of the {@linkplain SideEffects#isReadFilter read filters} above it. */
+  private final Set<Column> forcedColumns = new HashSet<>();
+
+  private GuardedSequenceCalls(BindingContext context) {
+    this.context = context;
+  }
+
   static PlanNode guardCalls(BindingContext context, PlanNode plan) {
     return context.sequenceChangeCount > 0
         ? new GuardedSequenceCalls(context).rewriteNode(plan)
@@ -35,70 +54,141 @@ record GuardedSequenceCalls(BindingContext context) {
   }
 
   private PlanNode rewriteNode(PlanNode node) {
+    if (node instanceof Filter filter) {
+      Expressions.collectColumns(filter.predicate(), SideEffects.isReadFilter(filter) ? forcedColumns : conditionColumns);
+    }
     PlanNode rewritten = node.withInputs(node.getInputs().stream().map(this::rewriteNode).toList());
-    if (!(rewritten instanceof Apply apply)
-        || (apply.kind() != JoinKind.SINGLE && apply.kind() != JoinKind.MARK)) {
+    if (!(rewritten instanceof Apply apply) || !isSubquery(apply)) {
       return rewritten;
     }
     boolean hasGuard = !apply.guard().equals(Constant.TRUE);
     if (context.properties.isCorrelated(apply.right())) {
       return hasGuard
-          ? apply.withInputs(
-              List.of(
-                  apply.left(),
-                  addGuard(apply.right(), apply.guard(), context.properties::isCorrelated)))
+          ? apply.withInputs(List.of(apply.left(), addRowGuard(apply.right(), apply.guard())))
           : apply;
     }
+    if (followsCalls(apply)) {
+      return guardUncorrelated(apply, call -> SequenceOrder.findCall(call) != null);
+    }
     boolean mayBeUnread = hasGuard || !hasRow(apply.left());
-    return mayBeUnread && SequencePipeline.setsSequence(apply.right())
-        ? guardUncorrelated(apply)
+    return mayBeUnread && (SequencePipeline.setsSequence(apply.right()) || canGuardNextval(apply))
+        ? guardUncorrelated(apply, SequencePipeline::isChange)
         : apply;
   }
 
+  /** Returns whether the subquery depends on a sequence call for the only left row. */
+  private boolean followsCalls(Apply apply) {
+    return (apply.mark() == null || forcedColumns.contains(apply.mark().output()))
+        && SequenceOrder.usesSequence(apply.right())
+        && (containsNode(apply.left(), SpoolScan.class)
+            || (SequenceOrder.usesSequence(apply.left()) && SequenceOrder.changesSequence(apply)))
+        && isSingleEvaluation(context, apply.left());
+  }
+
+  /**
+   * A skipped value is preferred to losing the order of the left rows, or the lookup for a
+   * condition. Whether PostgreSQL evaluates a condition's subquery depends on its plan too.
+   */
+  private boolean canGuardNextval(Apply apply) {
+    List<Column> results = getResults(apply);
+    return SequenceOrder.changesSequence(apply.right())
+        && !isRepeated(context, new Filter(apply.left(), apply.guard()))
+        && (isSingleEvaluation(context, apply.left())
+            || (!SetvalPositions.containsOrder(apply.left())
+                && Collections.disjoint(results, conditionColumns)));
+  }
+
   /** The subquery still runs once, and makes its calls only if some left row passes the guard. */
-  private PlanNode guardUncorrelated(Apply apply) {
+  private PlanNode guardUncorrelated(Apply apply, Predicate<Expression> isGuardedCall) {
     SharedInput left = new SharedInput(context, apply.left(), apply.left().getOutputColumns());
-    PlanCopier.Copy reached =
-        PlanCopier.copy(new Filter(left.createReader(), apply.guard()), context.ids);
-    Column count = context.ids.createColumn("count", SqlType.BIGINT);
     PlanNode right =
+        guardByRows(apply.right(), new Filter(left.createReader(), apply.guard()), isGuardedCall);
+    return left.addDefinition(apply.withInputs(List.of(left.createReader(), right)));
+  }
+
+  /** Makes the calls of the uncorrelated {@code subquery} wait for {@code rows}, and need one. */
+  private PlanNode guardByRows(
+      PlanNode subquery, PlanNode rows, Predicate<Expression> isGuardedCall) {
+    Column count = context.ids.createColumn("count", SqlType.BIGINT);
+    Expression guard =
+        new Comparison(ComparisonOperator.GREATER, count, new Constant(SqlType.BIGINT, 0L));
+    PlanNode guarded = addCountGuard(subquery, guard, rows, isGuardedCall);
+    if (!context.properties.getFreeColumns(guarded).contains(count)) {
+      return guarded;
+    }
+    return new Project(
         new Apply(
             JoinKind.INNER,
             new Aggregate(
-                reached.plan(),
+                PlanCopier.copy(rows, context.ids).plan(),
                 List.of(),
                 List.of(new AggregateCall(count, "count", List.of())),
                 false),
-            addGuard(
-                apply.right(),
-                new Comparison(ComparisonOperator.GREATER, count, new Constant(SqlType.BIGINT, 0L)),
-                _ -> true),
+            guarded,
             Constant.TRUE,
             null,
-            Constant.TRUE);
-    List<Assignment> results =
-        apply.right().getOutputColumns().stream()
-            .map(column -> new Assignment(column, column))
-            .toList();
-    return left.addDefinition(
-        apply.withInputs(List.of(left.createReader(), new Project(right, results))));
+            Constant.TRUE),
+        subquery.getOutputColumns().stream().map(column -> new Assignment(column, column)).toList());
   }
 
-  /** Skips the subtrees that fail {@code filter}, since a guard makes them run for each row. */
-  private static PlanNode addGuard(PlanNode node, Expression guard, Predicate<PlanNode> filter) {
-    if (!filter.test(node)) {
+  /** A nested uncorrelated query counts {@code rows} itself, so that it still runs once. */
+  private PlanNode addCountGuard(
+      PlanNode node, Expression guard, PlanNode rows, Predicate<Expression> isGuardedCall) {
+    List<PlanNode> inputs = new ArrayList<>();
+    for (PlanNode input : node.getInputs()) {
+      boolean isNested =
+          inputs.isEmpty() ? node instanceof With : node instanceof Apply apply && isSubquery(apply);
+      inputs.add(
+          isNested && !context.properties.isCorrelated(input)
+              ? guardByRows(input, rows, isGuardedCall)
+              : addCountGuard(input, guard, rows, isGuardedCall));
+    }
+    return guardOwnCalls(node.withInputs(List.copyOf(inputs)), guard, isGuardedCall);
+  }
+
+  /** Skips the uncorrelated subtrees, since a guard makes them run for each row. */
+  private PlanNode addRowGuard(PlanNode node, Expression guard) {
+    if (!context.properties.isCorrelated(node)) {
       return node;
     }
+    return guardOwnCalls(
+        node.withInputs(node.getInputs().stream().map(input -> addRowGuard(input, guard)).toList()),
+        guard,
+        SequencePipeline::isChange);
+  }
+
+  private static PlanNode guardOwnCalls(
+      PlanNode node, Expression guard, Predicate<Expression> isGuardedCall) {
     return NodeExpressions.mapExpressions(
-        node.withInputs(
-            node.getInputs().stream().map(input -> addGuard(input, guard, filter)).toList()),
+        node,
         expression ->
             Expressions.rewrite(
                 expression,
-                part ->
-                    SequencePipeline.isChange(part)
-                        ? PlanBuilder.createGuarded(guard, part)
-                        : part));
+                part -> isGuardedCall.test(part) ? PlanBuilder.createGuarded(guard, part) : part));
+  }
+
+  /** Returns whether {@code node} has at most one row, for all outer rows and iterations. */
+  static boolean isSingleEvaluation(BindingContext context, PlanNode node) {
+    return context.properties.isUnique(node, Set.of()) && !isRepeated(context, node);
+  }
+
+  private static boolean isRepeated(BindingContext context, PlanNode node) {
+    return context.properties.isCorrelated(node) || containsNode(node, WorkTableScan.class);
+  }
+
+  static boolean containsNode(PlanNode node, Class<? extends PlanNode> nodeClass) {
+    return nodeClass.isInstance(node)
+        || node.getInputs().stream().anyMatch(input -> containsNode(input, nodeClass));
+  }
+
+  static boolean isSubquery(Apply apply) {
+    return apply.kind() == JoinKind.SINGLE || apply.kind() == JoinKind.MARK;
+  }
+
+  static List<Column> getResults(Apply subquery) {
+    return subquery.mark() == null
+        ? subquery.right().getOutputColumns()
+        : List.of(subquery.mark().output());
   }
 
   static boolean hasRow(PlanNode node) {
@@ -106,9 +196,8 @@ record GuardedSequenceCalls(BindingContext context) {
       case Values values -> !values.rows().isEmpty();
       case Aggregate aggregate -> aggregate.keys().isEmpty();
       case Project project -> hasRow(project.input());
-      case Apply apply ->
-          (apply.kind() == JoinKind.SINGLE || apply.kind() == JoinKind.MARK)
-              && hasRow(apply.left());
+      case Filter filter -> SideEffects.isReadFilter(filter) && hasRow(filter.input());
+      case Apply apply -> isSubquery(apply) && hasRow(apply.left());
       default -> false;
     };
   }

@@ -135,6 +135,7 @@ final class InsertBinder {
     List<Column> positions =
         isOrdered ? List.of(context.ids.createColumn("position", SqlType.BIGINT)) : List.of();
     List<List<Expression>> rows = new ArrayList<>();
+    writes.scope.block().lacksFromClause = true;
     for (List<Term> terms : values.rows()) {
       List<Expression> row = bindValueRow(terms, ordinals);
       if (isOrdered) {
@@ -142,8 +143,10 @@ final class InsertBinder {
       }
       rows.add(List.copyOf(row));
     }
+    // ON CONFLICT and RETURNING have the same block.
+    writes.scope.block().lacksFromClause = false;
     if (rows.size() == 1
-        && rows.getFirst().stream().anyMatch(context.deferredValues::containsSequenceCall)) {
+        && rows.getFirst().stream().anyMatch(context.deferredValues::dependsOnSequence)) {
       // The values are left unprojected, so that they and the defaults make their calls in the
       // order of the table's columns.
       PlanBuilder builder = PlanBuilder.createSingleRow(context);
@@ -152,7 +155,7 @@ final class InsertBinder {
               .limit(columns.size())
               .map(
                   value ->
-                      context.deferredValues.containsSequenceCall(value)
+                      context.deferredValues.dependsOnSequence(value)
                           ? value
                           : builder.prepareExpression(value))
               .toList();

@@ -27,6 +27,7 @@ import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ final class PlanBuilder {
   private final List<Assignment> unprojected = new ArrayList<>();
   private final Map<Expression, Column> computedColumns = new HashMap<>();
   private PlanNode plan;
+
+  /** The results of the subqueries that must run between the sequence calls around them. */
+  private Set<Column> orderedResults = Set.of();
 
   PlanBuilder(BindingContext context, PlanNode plan) {
     this.context = context;
@@ -182,11 +186,58 @@ final class PlanBuilder {
     return new DomainValues(context).copyDomain(prepare(expression, Constant.TRUE), expression);
   }
 
-  /** As {@link #prepareExpression}, and keeps the order of the sequence calls in {@code values}. */
+  /**
+   * As {@link #prepareExpression}, and keeps the order of the sequence calls in {@code values}. If
+   * the plan has at most one row, that includes the calls of uncorrelated subqueries.
+   */
   List<Expression> prepareExpressions(List<Expression> values) {
+    orderedResults = findOrderedResults(values);
+    List<Expression> prepared = prepareSortedValues(values);
+    orderedResults = Set.of();
+    return prepared;
+  }
+
+  /**
+   * As {@link #prepareExpressions}, except that subqueries run first. PostgreSQL evaluates them
+   * below a sort, and the other calls above it.
+   */
+  List<Expression> prepareSortedValues(List<Expression> values) {
     return computeEarlierCalls(values, Constant.TRUE).stream()
         .map(this::prepareExpression)
         .toList();
+  }
+
+  /** Any subquery can fail, so it is ordered too before a setval, which no rollback undoes. */
+  private Set<Column> findOrderedResults(List<Expression> values) {
+    if (!context.hasSequenceCall) {
+      return Set.of();
+    }
+    DeferredValues deferredValues = context.deferredValues;
+    int setvalIndex = findLastIndex(values, Expressions::setsSequence);
+    Set<Column> results = new HashSet<>();
+    for (int index = 0; index < values.size(); index++) {
+      boolean precedesSetval = index < setvalIndex && !Expressions.setsSequence(values.get(index));
+      for (Column column : deferredValues.getMissingColumns(values.get(index), columns)) {
+        if (!(deferredValues.findSource(column)
+            instanceof DeferredValue.Subplan(PlanNode subplan, Mark mark))) {
+          continue;
+        }
+        boolean usesSequence = SequenceOrder.usesSequence(subplan);
+        if (usesSequence && mark != null && deferredValues.dependsOnSequence(mark.test())) {
+          // PostgreSQL runs the subquery of IN before its left operand.
+          return Set.of();
+        }
+        if ((usesSequence || precedesSetval) && !context.properties.isCorrelated(subplan)) {
+          results.add(column);
+        }
+      }
+    }
+    // A call that reads no outer column would be computed once for all outer rows.
+    return !results.isEmpty()
+            && GuardedSequenceCalls.isSingleEvaluation(context, plan)
+            && columns.containsAll(deferredValues.getBaseColumns(values))
+        ? results
+        : Set.of();
   }
 
   /**
@@ -229,7 +280,7 @@ final class PlanBuilder {
   }
 
   /**
-   * A shared value is computed below the operator that reads it. So if it calls a sequence, the
+   * A deferred value is computed below the operator that reads it. So if it calls a sequence, the
    * earlier {@code values} that do are replaced by columns, which are computed before it.
    */
   private List<Expression> computeEarlierCalls(List<Expression> values, Expression guard) {
@@ -241,7 +292,7 @@ final class PlanBuilder {
     List<List<Column>> reusedValues = findReusedValues(values);
     for (int index = 0; index < lastIndex; index++) {
       Expression value = values.get(index);
-      if (context.deferredValues.containsSequenceCall(value)) {
+      if (context.deferredValues.containsSequenceCall(value) || lacksSequenceCall(value)) {
         prepareAll(reusedValues.get(index), guard);
         ordered.set(
             index,
@@ -254,7 +305,10 @@ final class PlanBuilder {
 
   private boolean lacksSequenceCall(Expression value) {
     return context.deferredValues.getMissingColumns(value, columns).stream()
-        .anyMatch(context.deferredValues::containsSequenceCall);
+        .anyMatch(
+            column ->
+                orderedResults.contains(column)
+                    || context.deferredValues.containsSequenceCall(column));
   }
 
   private List<Expression> prepareAll(List<? extends Expression> values, Expression guard) {
@@ -397,6 +451,14 @@ final class PlanBuilder {
                 preparedMark,
                 guardColumn);
         columns.addAll(mark == null ? subplan.getOutputColumns() : List.of(column));
+        if (orderedResults.contains(column)) {
+          // The later calls then wait for the subquery.
+          plan =
+              new Filter(
+                  plan,
+                  SideEffects.createReadCondition(
+                      context, List.of(createGuarded(guardColumn, column))));
+        }
       }
     }
   }

@@ -77,7 +77,10 @@ final class QueryBinder {
     BindingContext context = scope.context();
     ExpressionBinder expressions = scope.enterClause(Clause.VALUES);
     int columnCount = getColumnCount(values);
+    scope.block().lacksFromClause = true;
     List<List<Expression>> rows = values.rows().stream().map(expressions::bindTerms).toList();
+    // ORDER BY has the same block.
+    scope.block().lacksFromClause = false;
     List<Column> columns =
         IntStream.range(0, columnCount)
             .mapToObj(

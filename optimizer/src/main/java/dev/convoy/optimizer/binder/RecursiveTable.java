@@ -164,7 +164,10 @@ final class RecursiveTable {
 
   private void checkTypes(List<SqlType> initialTypes, List<SqlType> commonTypes) {
     for (int index = 0; index < initialTypes.size(); index++) {
-      SqlType commonType = TypeCoercion.removeModifiers(commonTypes.get(index));
+      // COLLATE "C" in the recursive term does not change the work table.
+      SqlType commonType =
+          TypeCoercion.removeModifiers(commonTypes.get(index))
+              .inheritCollation(initialTypes.get(index));
       if (!commonType.equals(TypeCoercion.removeModifiers(initialTypes.get(index)))) {
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,

@@ -205,7 +205,10 @@ final class SelectBinder {
     addLimit(List.copyOf(order), count, offset, query.withTies());
     // The remaining items are evaluated above the limit, so that their subqueries run only for the
     // rows returned.
-    List<Expression> prepared = builder.prepareExpressions(values.subList(0, itemCount));
+    List<Expression> prepared =
+        query.orderBy().isEmpty() && !skipsRows
+            ? builder.prepareExpressions(values.subList(0, itemCount))
+            : builder.prepareSortedValues(values.subList(0, itemCount));
     List<Expression> results =
         IntStream.range(0, itemCount)
             .mapToObj(index -> items.restoreCast(index, prepared.get(index)))

@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.SequencePipeline;
+import java.util.function.Predicate;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Constant;
@@ -137,6 +140,22 @@ final class SequenceOrder {
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code node} or one of its inputs calls a sequence function. */
+  static boolean usesSequence(PlanNode node) {
+    return containsCall(node, Expressions::usesSequence);
+  }
+
+  /** Returns whether {@code node} or one of its inputs calls nextval or setval. */
+  static boolean changesSequence(PlanNode node) {
+    return containsCall(
+        node, expression -> Expressions.containsMatch(expression, SequencePipeline::isChange));
+  }
+
+  private static boolean containsCall(PlanNode node, Predicate<Expression> hasCall) {
+    return NodeExpressions.getExpressions(node).stream().anyMatch(hasCall)
+        || node.getInputs().stream().anyMatch(input -> containsCall(input, hasCall));
   }
 
   /** Returns null unless {@code expression} itself is the call of a sequence function. */

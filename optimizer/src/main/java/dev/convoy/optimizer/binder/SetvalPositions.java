@@ -2,6 +2,8 @@ package dev.convoy.optimizer.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
+import java.util.IdentityHashMap;
 import dev.convoy.optimizer.binder.SequenceOrder.SequenceCall;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
@@ -76,6 +78,9 @@ final class SetvalPositions {
 
   private final Map<Integer, PlanNode> producersBySpoolId = new HashMap<>();
 
+  /** The subqueries that {@link PlanBuilder#prepareExpressions} has put after the earlier calls. */
+  private final Set<PlanNode> orderedSubqueries = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private SetvalPositions(BindingContext context, PlanNode plan) {
     this.context = context;
     isPipeline = SequencePipeline.isPipeline(plan);
@@ -100,10 +105,22 @@ final class SetvalPositions {
           .map(site -> passSite(scan, false, site).nestIn(site.subqueryResults()))
           .toList();
     }
+    if (node instanceof Filter filter
+        && SideEffects.isReadFilter(filter)
+        && filter.input() instanceof Apply apply
+        && GuardedSequenceCalls.isSubquery(apply)
+        && GuardedSequenceCalls.isSingleEvaluation(context, apply.left())
+        && !context.properties.isCorrelated(apply.right())
+        && !GuardedSequenceCalls.containsNode(apply.right(), SpoolScan.class)) {
+      orderedSubqueries.add(apply);
+    }
     List<CallSite> sites = new ArrayList<>();
     List<PlanNode> inputs = node.getInputs();
     for (int index = 0; index < inputs.size(); index++) {
-      List<CallSite> earlierSites = List.copyOf(sites);
+      List<CallSite> earlierSites =
+          sites.stream()
+              .filter(site -> !orderedSubqueries.contains(node) || !isFinished(site))
+              .toList();
       for (CallSite site : checkNode(inputs.get(index))) {
         if (site.call().isSetval() && !hasFixedCallCount(node, index == 0, site)) {
           throw SqlException.createUnsupported(
@@ -142,13 +159,13 @@ final class SetvalPositions {
     return switch (reader) {
       case Project _, Sort _, Aggregate _, Window _, Expand _, UnionAll _ -> true;
       case Limit limit -> readsWholeInput(limit);
-      case Apply apply when isSubquery(apply) -> isFirstInput || canGuardCall(apply, site);
+      case Apply apply when GuardedSequenceCalls.isSubquery(apply) -> isFirstInput || canGuardCall(apply, site);
       case Apply apply -> apply.condition().equals(Constant.TRUE) && isFixedJoin(apply, site);
       case Join join ->
           join.condition().equals(Constant.TRUE)
               && join.kind() == JoinKind.INNER
               && hasOneRow(isFirstInput ? join.right() : join.left());
-      case Filter filter -> precedesLateralCall(filter);
+      case Filter filter -> SideEffects.isReadFilter(filter) || precedesLateralCall(filter);
       default -> false;
     };
   }
@@ -156,7 +173,7 @@ final class SetvalPositions {
   /** Like PostgreSQL, the optimizer moves a condition on the left input below a lateral join. */
   private static boolean precedesLateralCall(Filter filter) {
     return filter.input() instanceof Apply apply
-        && !isSubquery(apply)
+        && !GuardedSequenceCalls.isSubquery(apply)
         && !SequencePipeline.setsSequence(apply.left())
         && !Expressions.isVolatile(filter.predicate())
         && apply.left().getOutputColumns().containsAll(Expressions.getColumns(filter.predicate()));
@@ -197,10 +214,21 @@ final class SetvalPositions {
     // SelectBinder limits the rows that OFFSET skips and those that it returns together.
     return (Long) count > 0
         && (hasAtMostOneRow(limit.input())
+            || countMaxRows(limit.input()) < (Long) count
             || (source instanceof Limit inner
                 && inner.count() instanceof Constant(_, Long innerCount)
                 && limit.offset() instanceof Constant(_, Long offset)
                 && innerCount - offset <= (Long) count));
+  }
+
+  /** Returns {@link Long#MAX_VALUE} unless {@code node} consists of single rows. */
+  private long countMaxRows(PlanNode node) {
+    return switch (node) {
+      case Project project -> countMaxRows(project.input());
+      case UnionAll union ->
+          union.getInputs().stream().mapToLong(this::countMaxRows).reduce(0, LongMath::saturatedAdd);
+      default -> hasAtMostOneRow(node) ? 1 : Long.MAX_VALUE;
+    };
   }
 
   /** Returns the {@code site} of an input as the operators above {@code reader} see it. */
@@ -216,11 +244,8 @@ final class SetvalPositions {
             (context.properties.isCorrelated(apply.right()) || !apply.guard().equals(Constant.TRUE))
                 && !hasAtMostOneRow(apply.left());
         CallSite passed = isFinished && !dependsOnRow ? site : site.withTiming(Timing.UNKNOWN);
-        yield isSubquery(apply)
-            ? passed.nestIn(
-                apply.mark() == null
-                    ? apply.right().getOutputColumns()
-                    : List.of(apply.mark().output()))
+        yield GuardedSequenceCalls.isSubquery(apply)
+            ? passed.nestIn(GuardedSequenceCalls.getResults(apply))
             : passed;
       }
       case UnionAll _ -> site.withTiming(Timing.UNKNOWN);
@@ -272,6 +297,10 @@ final class SetvalPositions {
     }
   }
 
+  private static boolean isFinished(CallSite site) {
+    return site.timing() == Timing.BEFORE_FIRST_ROW && site.subqueryResults().isEmpty();
+  }
+
   private boolean precedesCall(CallSite site, Set<Column> readColumns) {
     return switch (site.timing()) {
       case BEFORE_FIRST_ROW ->
@@ -293,10 +322,6 @@ final class SetvalPositions {
         && first.mayShareSequence(second);
   }
 
-  private static boolean isSubquery(Apply apply) {
-    return apply.kind() == JoinKind.SINGLE || apply.kind() == JoinKind.MARK;
-  }
-
   private boolean hasOneRow(PlanNode node) {
     return switch (node) {
       case SpoolScan scan when producersBySpoolId.containsKey(scan.spoolId()) ->
@@ -308,7 +333,7 @@ final class SetvalPositions {
     };
   }
 
-  private static boolean containsOrder(PlanNode node) {
+  static boolean containsOrder(PlanNode node) {
     return node instanceof Sort
         || (node instanceof Limit limit && !limit.order().isEmpty())
         || node.getInputs().stream().anyMatch(SetvalPositions::containsOrder);

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
@@ -176,6 +178,16 @@ final class SideEffects {
         ComparisonOperator.GREATER_OR_EQUAL,
         context.factory.createCall("concat", values),
         new Constant(SqlType.TEXT, ""));
+  }
+
+  /** Returns whether {@code node} is a filter by a result of {@link #createReadCondition}. */
+  static boolean isReadFilter(PlanNode node) {
+    return node instanceof Filter filter
+        && filter.predicate()
+            instanceof Comparison(ComparisonOperator operator, Call call, Constant(_, String bound))
+        && operator == ComparisonOperator.GREATER_OR_EQUAL
+        && call.function().name().equals("concat")
+        && bound.isEmpty();
   }
 
   private static int countCalls(Expression value) {

@@ -53,18 +53,13 @@ final class UnreadSequenceCalls {
               .filter(item -> Expressions.usesSequence(item.expression()))
               .map(Assignment::column)
               .toList();
-      case Values _, Aggregate _ when hasCall(node) -> node.getOutputColumns();
-      case Window window when hasCall(node) ->
+      case Values _, Aggregate _ when SequenceOrder.usesSequence(node) -> node.getOutputColumns();
+      case Window window when SequenceOrder.usesSequence(node) ->
           window.calls().stream().map(call -> call.output()).toList();
-      case Apply apply when apply.kind() == JoinKind.SINGLE && hasCall(apply.right()) ->
+      case Apply apply when apply.kind() == JoinKind.SINGLE && SequenceOrder.usesSequence(apply.right()) ->
           apply.right().getOutputColumns();
       default -> List.of();
     };
-  }
-
-  private static boolean hasCall(PlanNode node) {
-    return NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::usesSequence)
-        || node.getInputs().stream().anyMatch(UnreadSequenceCalls::hasCall);
   }
 
   private void addReadColumns(PlanNode node) {
