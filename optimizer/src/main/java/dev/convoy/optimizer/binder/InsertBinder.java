@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Iterables;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
@@ -132,17 +133,9 @@ final class InsertBinder {
   private Relation bindValueRows(
       Query.ValueRows values, List<Integer> ordinals, boolean isOrdered) {
     List<Column> columns = writes.createValueColumns(ordinals);
-    List<Column> positions =
-        isOrdered ? List.of(context.ids.createColumn("position", SqlType.BIGINT)) : List.of();
-    List<List<Expression>> rows = new ArrayList<>();
     writes.scope.block().lacksFromClause = true;
-    for (List<Term> terms : values.rows()) {
-      List<Expression> row = bindValueRow(terms, ordinals);
-      if (isOrdered) {
-        row.add(new Constant(SqlType.BIGINT, (long) rows.size()));
-      }
-      rows.add(List.copyOf(row));
-    }
+    List<List<Expression>> rows =
+        values.rows().stream().map(terms -> bindValueRow(terms, ordinals)).toList();
     // ON CONFLICT and RETURNING have the same block.
     writes.scope.block().lacksFromClause = false;
     if (rows.size() == 1
@@ -152,7 +145,6 @@ final class InsertBinder {
       PlanBuilder builder = PlanBuilder.createSingleRow(context);
       List<Expression> row =
           rows.getFirst().stream()
-              .limit(columns.size())
               .map(
                   value ->
                       context.deferredValues.dependsOnSequence(value)
@@ -162,11 +154,27 @@ final class InsertBinder {
       return new Relation(
           builder.getPlan(), columns.stream().map(Column::name).toList(), row, List.of());
     }
-    return new Relation(
-        QueryBinder.createValues(context, ImmutableLists.concatenate(columns, positions), rows),
-        columns.stream().map(Column::name).toList(),
-        List.copyOf(columns),
-        positions.stream().map(position -> new SortKey(position, false, false)).toList());
+    // The branches of a union return their rows in any order, which defaults and RETURNING show.
+    boolean isUnion =
+        rows.size() > 1
+            && Iterables.any(Iterables.concat(rows), context.deferredValues::containsDeferredValue);
+    List<Column> positions =
+        isOrdered || isUnion
+            ? List.of(context.ids.createColumn("position", SqlType.BIGINT))
+            : List.of();
+    for (int index = 0; !positions.isEmpty() && index < rows.size(); index++) {
+      rows.get(index).add(new Constant(SqlType.BIGINT, (long) index));
+    }
+    Relation source =
+        new Relation(
+            QueryBinder.createValues(
+                context,
+                ImmutableLists.concatenate(columns, positions),
+                rows.stream().map(List::copyOf).toList()),
+            columns.stream().map(Column::name).toList(),
+            List.copyOf(columns),
+            positions.stream().map(position -> new SortKey(position, false, false)).toList());
+    return isUnion ? source.enforceOrder() : source;
   }
 
   /** Returns a mutable list of {@code terms} in the types of the columns at {@code ordinals}. */

@@ -110,7 +110,10 @@ final class QueryBinder {
     return columnCount;
   }
 
-  /** Returns a Values node, or a union with one branch for each row that contains a subquery. */
+  /**
+   * Returns a Values node, or a union with one branch for each row that contains a subquery. The
+   * branches have the order of {@code rows}.
+   */
   static PlanNode createValues(
       BindingContext context, List<Column> columns, List<List<Expression>> rows) {
     List<List<Expression>> plainRows = new ArrayList<>();
@@ -121,6 +124,10 @@ final class QueryBinder {
         plainRows.add(row);
         continue;
       }
+      if (!plainRows.isEmpty()) {
+        branches.add(new Values(columns, List.copyOf(plainRows)));
+        plainRows.clear();
+      }
       PlanBuilder builder = PlanBuilder.createSingleRow(context);
       List<Expression> prepared = builder.prepareExpressions(row);
       List<Assignment> assignments =
@@ -130,7 +137,7 @@ final class QueryBinder {
       branches.add(new Project(builder.getPlan(), assignments));
     }
     if (!plainRows.isEmpty()) {
-      branches.addFirst(new Values(columns, List.copyOf(plainRows)));
+      branches.add(new Values(columns, List.copyOf(plainRows)));
     }
     return branches.size() == 1
         ? branches.getFirst()

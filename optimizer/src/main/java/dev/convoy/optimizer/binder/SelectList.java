@@ -2,6 +2,8 @@ package dev.convoy.optimizer.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.expression.Expressions;
+import com.google.common.collect.Iterables;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
@@ -207,7 +209,7 @@ final class SelectList {
               .grouping
               .keys
               .replaceSortKey(term, new ExpressionBinder(scope).bindTerm(term));
-      index = values.indexOf(value);
+      index = findValue(value);
       if (index < 0) {
         terms.add(term);
         values.add(value);
@@ -218,6 +220,27 @@ final class SelectList {
       throw SqlException.createUnsupported(clause + " of a row value");
     }
     return index;
+  }
+
+  /** Returns the index of the item with {@code value}, or -1. Equal subqueries have two columns. */
+  private int findValue(Expression value) {
+    DeferredValues deferredValues = scope.context().deferredValues;
+    if (values.contains(value) || !deferredValues.containsDeferredValue(value)) {
+      return values.indexOf(value);
+    }
+    return Iterables.indexOf(
+        getAllValues(),
+        item ->
+            item.equals(
+                Expressions.rewrite(
+                    value,
+                    part ->
+                        part instanceof Column column
+                            ? Expressions.getColumns(item).stream()
+                                .filter(other -> deferredValues.isSameSubquery(column, other))
+                                .findFirst()
+                                .orElse(column)
+                            : part)));
   }
 
   /** Returns the values of the bound items, followed by the hidden ones. */
