@@ -1,26 +1,32 @@
 # volatile-2: subqueries and sequence calls run in another order than in PostgreSQL
 
-Open. Found by the developer around binding-2, and confirmed against PostgreSQL 15.
+Partly open. Found by the developer around binding-2, and confirmed against PostgreSQL 15.
 
-**Symptom.** The sequence `s` starts at 30, `t` has the ids 1 to 4, and the body of `g(i)` is `SELECT nextval('s') FROM t WHERE id = i`.
+**Symptom.** The sequence `s` starts at 30, and `t` has the ids 1 to 4.
 
-| Statement | PostgreSQL | Convoy |
-|---|---|---|
-| `SELECT nextval('s'), (SELECT nextval('s'))` | 30, 31 | 31, 30 |
-| `SELECT (SELECT nextval('s') + 0 * id) FROM t ORDER BY id DESC` | Ascending values | Any order |
-| `SELECT (SELECT nextval('s')) FROM t WHERE id = 9`, or in an untaken branch of `CASE` | No call | One call |
-| `SELECT * FROM (SELECT g(id) FROM t ORDER BY id) q LIMIT 1` | One call | Four calls |
-| `SELECT setval('s', 70), (SELECT last_value FROM s)` | 70, 70 | 70, 30 |
-| `SELECT setval(n, 70), (SELECT setval(m, 80) FROM b) FROM a`, where `n` and `m` are both `'s'` | Ends at 80 | Ends at 70 |
-| `SELECT (SELECT id FROM t), setval('s', 5)` | 21000, no call | 21000, one call |
+| Statement | PostgreSQL | Convoy before the fix | State |
+|---|---|---|---|
+| `SELECT nextval('s'), (SELECT nextval('s'))` | 30, 31 | 31, 30 | Fixed for one row |
+| `SELECT setval('s', 70), (SELECT last_value FROM s)` | 70, 70 | 70, 30 | Fixed for one row |
+| `SELECT (SELECT id FROM t), setval('s', 5)` | 21000, no call | 21000, one call | Fixed for one row |
+| `SELECT (SELECT nextval('s')) FROM t WHERE id = 9`, or in an untaken branch of `CASE` | No call | One call | Fixed, but for conditions, sorted inputs and correlated callers |
+| `INSERT INTO u SELECT $1 RETURNING h($1)`, for a column of a domain | Overload for the domain | For its base type | Fixed |
+| `INSERT INTO u SELECT $1 WHERE false`, with an invalid value | 23514 | No error | Open if `$1` occurs once |
+| `SELECT (SELECT nextval('s') + 0 * id) FROM t` | In the order of the scan | Any order | Open |
+| `SELECT * FROM (SELECT nextval('s') FROM t ORDER BY id) q LIMIT 1` | One call | Four calls | Open |
+| `SELECT setval(n, 70), (SELECT setval(m, 80) FROM b) FROM a`, where `n` and `m` are both `'s'` | Ends at 80 | Ends at 70 | Open |
 
-A difference with another cause was found with them. In `INSERT INTO u SELECT $1`, PostgreSQL gives `$1` the domain of the column, and Convoy its base type.
-The client is told the base type, as it is for `VALUES ($1)`. `RETURNING h($1)` calls the overload for the base type, and an invalid value raises no 23514 if no row is inserted.
-An inserted value is checked.
+**Cause.** An uncorrelated subquery is an independent input of a join, so it ran first, and whether or not a row read it.
+The select list of an `INSERT` did not pass its parameters to the inference of domains.
 
-**Cause.** A subquery is an input of the operator that reads it, so it runs first, and for its bindings in any order. `SetvalPositions` refuses only the
-statements in which that affects a `setval`. It ignores reads of `last_value`, and assumes that two computed names differ. The causes of the calls under `LIMIT` and of the parameter's type were not examined.
+**Fix.** If a plan has at most one row, `PlanBuilder` computes the earlier calls below the subquery, and adds a filter that reads its result below the later ones.
+`GuardedSequenceCalls` makes the subquery's calls depend on the count of the rows that reach it, as it did for `setval`. A nested subquery counts them itself, and so still runs once.
 
-**Tried.** Nothing yet.
+**What failed.** Ordering the subquery of `IN` after its left operand, and any subquery under `ORDER BY`, contradicts PostgreSQL, which evaluates those first. They keep their plans.
 
-**Test.** `known-issues/volatile-2_sequence_order_in_subquery.slt` shows the first row of the table. The other cases have no test.
+**Open.** For several rows, PostgreSQL runs a subquery in the middle of the first row, and stops at a limit row by row. Batches cannot do either without a [second executor](../../decisions/catalog/positions_of_setval.md).
+Guarding the subquery of a condition would turn a lookup into a scan. Checking a parameter that occurs once would change the Bind of every prepared write to a domain column, and was not tried.
+
+**Test.** `subquery_sequence_order.slt` and `assigned_parameters.slt` failed without the fix. `known-issues/volatile-2_*.slt` has one file for each open case.
+
+**Cost.** A statement with `nextval` in an uncorrelated subquery of its select list or `SET` reads its table twice, or stores the rows of its join. Not measured.

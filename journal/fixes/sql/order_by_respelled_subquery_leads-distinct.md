@@ -1,11 +1,13 @@
-# leads-distinct: `ORDER BY` does not match a `DISTINCT` subquery that has other qualifiers
 
-Open. Found by independent test, as a lead.
 
-**Symptom.** `SELECT DISTINCT (SELECT max(w) FROM t) ... ORDER BY (SELECT max(t.w) FROM t)` raises 42P10. PostgreSQL answers.
+Found by independent test, as a lead.
 
-**Cause.** `SelectList.bindSortKey` matches a subquery only by its syntax, since each binding gives it new columns.
+**Symptom.** `SELECT DISTINCT (SELECT max(w) FROM t) ... ORDER BY (SELECT max(t.w) FROM t)` raised 42P10. PostgreSQL answers.
 
-**Fix.** None was tried. Ignoring qualifiers would match different subqueries, and the binder has no comparison of plans apart from their column ids.
+**Cause.** `SelectList.bindSortKey` matched a subquery only by its syntax, since each binding gives it new columns.
 
-**Test.** `known-issues/leads-distinct_order_by_subquery.slt`.
+**Fix.** It also compares the bound plans apart from their column ids, as `GROUP BY` does.
+
+**Test.** `repeated_sort_subqueries.slt`, which failed without the fix.
+
+**Cost.** One comparison of plans for each pair of a sort key's and an item's subqueries; not measured.

@@ -171,10 +171,10 @@ final class DeferredValues {
   boolean dependsOnSequence(Expression expression) {
     return containsSequenceCall(expression)
         || getMissingColumns(expression, Set.of()).stream()
-        .anyMatch(
-            column ->
-                sources.get(column) instanceof DeferredValue.Subplan source
-                    && SequenceOrder.usesSequence(source.plan()));
+            .anyMatch(
+                column ->
+                    sources.get(column) instanceof DeferredValue.Subplan source
+                        && SequenceOrder.usesSequence(source.plan()));
   }
 
   private boolean containsSource(Expression expression, Predicate<DeferredValue> predicate) {

@@ -1,7 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.ImmutableLists;
-import java.util.stream.Stream;
 import com.google.common.primitives.Longs;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SortItem;
@@ -23,6 +21,7 @@ import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.Collation;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -33,6 +32,7 @@ import dev.convoy.types.numeric.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the value expressions of one clause. */

@@ -1,12 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.node.SpoolScan;
-import dev.convoy.plan.node.WorkTableScan;
-import dev.convoy.plan.node.With;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Set;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -24,9 +17,16 @@ import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SequencePipeline;
+import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -55,7 +55,8 @@ final class GuardedSequenceCalls {
 
   private PlanNode rewriteNode(PlanNode node) {
     if (node instanceof Filter filter) {
-      Expressions.collectColumns(filter.predicate(), SideEffects.isReadFilter(filter) ? forcedColumns : conditionColumns);
+      Expressions.collectColumns(
+          filter.predicate(), SideEffects.isReadFilter(filter) ? forcedColumns : conditionColumns);
     }
     PlanNode rewritten = node.withInputs(node.getInputs().stream().map(this::rewriteNode).toList());
     if (!(rewritten instanceof Apply apply) || !isSubquery(apply)) {
@@ -128,7 +129,9 @@ final class GuardedSequenceCalls {
             Constant.TRUE,
             null,
             Constant.TRUE),
-        subquery.getOutputColumns().stream().map(column -> new Assignment(column, column)).toList());
+        subquery.getOutputColumns().stream()
+            .map(column -> new Assignment(column, column))
+            .toList());
   }
 
   /** A nested uncorrelated query counts {@code rows} itself, so that it still runs once. */
@@ -137,7 +140,9 @@ final class GuardedSequenceCalls {
     List<PlanNode> inputs = new ArrayList<>();
     for (PlanNode input : node.getInputs()) {
       boolean isNested =
-          inputs.isEmpty() ? node instanceof With : node instanceof Apply apply && isSubquery(apply);
+          inputs.isEmpty()
+              ? node instanceof With
+              : node instanceof Apply apply && isSubquery(apply);
       inputs.add(
           isNested && !context.properties.isCorrelated(input)
               ? guardByRows(input, rows, isGuardedCall)

@@ -54,7 +54,9 @@ record Scope(
     return new Scope(context, parent, block, namespace, entries, arguments);
   }
 
-  /** Returns whether this is VALUES or a SELECT without FROM that no outer row or function repeats. */
+  /**
+   * Returns whether this is VALUES or a SELECT without FROM that no outer row or function repeats.
+   */
   boolean isEvaluatedOnce() {
     return block.lacksFromClause && arguments == null && (parent == null || parent.lacksColumns());
   }

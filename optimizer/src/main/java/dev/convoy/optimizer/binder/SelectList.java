@@ -2,7 +2,6 @@ package dev.convoy.optimizer.binder;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.plan.expression.Expressions;
 import com.google.common.collect.Iterables;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
@@ -11,6 +10,7 @@ import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.TypeKind;

@@ -1,15 +1,14 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.node.SequencePipeline;
-import java.util.function.Predicate;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.function.NodeActions;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,8 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
-import java.util.stream.Stream;
-import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds UNION, INTERSECT and EXCEPT. */
 final class SetOperationBinder {

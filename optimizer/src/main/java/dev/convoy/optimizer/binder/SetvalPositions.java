@@ -3,7 +3,6 @@ package dev.convoy.optimizer.binder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
-import java.util.IdentityHashMap;
 import dev.convoy.optimizer.binder.SequenceOrder.SequenceCall;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,7 +79,8 @@ final class SetvalPositions {
   private final Map<Integer, PlanNode> producersBySpoolId = new HashMap<>();
 
   /** The subqueries that {@link PlanBuilder#prepareExpressions} has put after the earlier calls. */
-  private final Set<PlanNode> orderedSubqueries = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<PlanNode> orderedSubqueries =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
   private SetvalPositions(BindingContext context, PlanNode plan) {
     this.context = context;
@@ -159,7 +160,8 @@ final class SetvalPositions {
     return switch (reader) {
       case Project _, Sort _, Aggregate _, Window _, Expand _, UnionAll _ -> true;
       case Limit limit -> readsWholeInput(limit);
-      case Apply apply when GuardedSequenceCalls.isSubquery(apply) -> isFirstInput || canGuardCall(apply, site);
+      case Apply apply when GuardedSequenceCalls.isSubquery(apply) ->
+          isFirstInput || canGuardCall(apply, site);
       case Apply apply -> apply.condition().equals(Constant.TRUE) && isFixedJoin(apply, site);
       case Join join ->
           join.condition().equals(Constant.TRUE)
@@ -226,7 +228,9 @@ final class SetvalPositions {
     return switch (node) {
       case Project project -> countMaxRows(project.input());
       case UnionAll union ->
-          union.getInputs().stream().mapToLong(this::countMaxRows).reduce(0, LongMath::saturatedAdd);
+          union.getInputs().stream()
+              .mapToLong(this::countMaxRows)
+              .reduce(0, LongMath::saturatedAdd);
       default -> hasAtMostOneRow(node) ? 1 : Long.MAX_VALUE;
     };
   }

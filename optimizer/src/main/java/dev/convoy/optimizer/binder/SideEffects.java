@@ -1,8 +1,8 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;

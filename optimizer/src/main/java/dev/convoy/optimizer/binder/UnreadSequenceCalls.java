@@ -56,7 +56,8 @@ final class UnreadSequenceCalls {
       case Values _, Aggregate _ when SequenceOrder.usesSequence(node) -> node.getOutputColumns();
       case Window window when SequenceOrder.usesSequence(node) ->
           window.calls().stream().map(call -> call.output()).toList();
-      case Apply apply when apply.kind() == JoinKind.SINGLE && SequenceOrder.usesSequence(apply.right()) ->
+      case Apply apply
+          when apply.kind() == JoinKind.SINGLE && SequenceOrder.usesSequence(apply.right()) ->
           apply.right().getOutputColumns();
       default -> List.of();
     };
