@@ -97,8 +97,6 @@ final class MarkFile {
   }
 
   private Optional<Path> findPath() throws IOException {
-    return syncRecordFile
-        .findPath(history.getKnowledge().clusterId())
-        .map(path -> path.resolveSibling(path.getFileName() + "-mark"));
+    return syncRecordFile.findMarkPath(history.getKnowledge().clusterId());
   }
 }

@@ -89,7 +89,9 @@ public final class SyncRecordFile implements AutoCloseable {
       Path path = findPath(clusterId).orElseThrow();
       if (syncRecord != null || Files.exists(path)) {
         openFile(path);
-        DurableFiles.listDirectory(requireNonNull(path.getParent()))
+        // The directory of another node of this cluster may be missing because it is being restored.
+        DurableFiles.listDirectory(requireNonNull(path.getParent())).stream()
+            .filter(other -> !other.getFileName().toString().startsWith(getNamePrefix(clusterId)))
             .forEach(this::deleteIfOrphaned);
       } else {
         isKnownAbsent = true;
@@ -99,15 +101,28 @@ public final class SyncRecordFile implements AutoCloseable {
     }
   }
 
+  /** As {@link #findPath}, for the file with the node's history mark. */
+  public Optional<Path> findMarkPath(long clusterId) throws IOException {
+    return findPath(clusterId).map(SyncRecordFile::getMarkPath);
+  }
+
+  private static Path getMarkPath(Path recordPath) {
+    return recordPath.resolveSibling(recordPath.getFileName() + "-mark");
+  }
+
   /** Returns the path of the file, and creates its directory. Needs a location and a cluster id. */
-  public Optional<Path> findPath(long clusterId) throws IOException {
+  private Optional<Path> findPath(long clusterId) throws IOException {
     if (location == null || clusterId == 0) {
       return Optional.empty();
     }
     int nameChecksum = computeChecksum(location.clusterName().getBytes(UTF_8));
     return Optional.of(
         createPrivateDirectory(location.sharedMemoryDirectory())
-            .resolve("%016x-node%d-%08x".formatted(clusterId, nodeId, nameChecksum)));
+            .resolve(getNamePrefix(clusterId) + "node%d-%08x".formatted(nodeId, nameChecksum)));
+  }
+
+  private static String getNamePrefix(long clusterId) {
+    return "%016x-".formatted(clusterId);
   }
 
   private void openFile(Path path) throws IOException {
@@ -135,19 +150,26 @@ public final class SyncRecordFile implements AutoCloseable {
     return directory;
   }
 
+  /** Only a record names its data directory, so a mark without a record stays until a reboot. */
   private void deleteIfOrphaned(Path path) {
     try {
-      Instant writeTime = Files.getLastModifiedTime(path).toInstant();
-      if (writeTime.plus(ORPHAN_RETENTION).isBefore(Instant.now())
+      Path markPath = getMarkPath(path);
+      if (isExpired(path)
+          && (Files.notExists(markPath) || isExpired(markPath))
           && readContent(path)
               .map(content -> Path.of(content.dataDirectory()))
-              .filter(owner -> Files.exists(owner) && !owner.equals(dataDirectory))
-              .isEmpty()) {
+              .filter(owner -> Files.notExists(owner) || owner.equals(dataDirectory))
+              .isPresent()) {
+        Files.deleteIfExists(markPath);
         Files.delete(path);
       }
     } catch (IOException e) {
       LOG.debug("Cannot inspect or delete {}: {}", path, e.toString());
     }
+  }
+
+  private static boolean isExpired(Path path) throws IOException {
+    return Files.getLastModifiedTime(path).toInstant().plus(ORPHAN_RETENTION).isBefore(Instant.now());
   }
 
   synchronized Optional<SyncRecord> findRecord() {

@@ -83,14 +83,50 @@ final class SyncRecordFileTest {
   void deletesOnlyOldFilesWithoutADataDirectory() throws IOException {
     saveRecord(1, Files.createDirectory(directory.resolve("present")));
     saveRecord(2, directory.resolve("deleted"));
-    for (Path path : listFiles()) {
-      Files.setLastModifiedTime(
-          path, FileTime.from(Instant.now().minus(SyncRecordFile.ORPHAN_RETENTION)));
-    }
+    backdateFiles();
     saveRecord(3, directory.resolve("being-restored"));
     saveRecord(4, directory);
     assertThat(listFiles()).hasSize(3);
     assertThat(readRecord(2)).isEmpty();
+  }
+
+  /** A data node has a mark and no record. */
+  @Test
+  void deletesAnOldMarkOnlyWithItsRecord() throws IOException {
+    saveRecord(1, Files.createDirectory(directory.resolve("present")));
+    Path metadataNodeMark = saveMark(1);
+    Path dataNodeMark = saveMark(2);
+    saveRecord(3, directory.resolve("deleted"));
+    Path orphanedMark = saveMark(3);
+    backdateFiles();
+    saveRecord(4, directory);
+    assertThat(listFiles()).contains(metadataNodeMark, dataNodeMark).doesNotContain(orphanedMark);
+  }
+
+  /** The directory of node 2 is missing during its restore, or is in another container. */
+  @Test
+  void keepsAnOldRecordOfTheSameCluster() throws IOException {
+    SyncRecordLocation location = new SyncRecordLocation(memory, "test");
+    try (SyncRecordFile file = new SyncRecordFile(location, 2, directory.resolve("missing"), 1)) {
+      file.writeRecord(RECORD);
+      file.ensureOpen(CLUSTER_ID);
+    }
+    backdateFiles();
+    saveRecord(CLUSTER_ID, directory);
+    assertThat(listFiles()).hasSize(2);
+  }
+
+  private Path saveMark(long clusterId) throws IOException {
+    try (SyncRecordFile file = openFile(0, directory)) {
+      return Files.writeString(file.findMarkPath(clusterId).orElseThrow(), "mark");
+    }
+  }
+
+  private void backdateFiles() throws IOException {
+    for (Path path : listFiles()) {
+      Files.setLastModifiedTime(
+          path, FileTime.from(Instant.now().minus(SyncRecordFile.ORPHAN_RETENTION)));
+    }
   }
 
   private SyncRecordFile openFile(long clusterId, Path dataDirectory) {
