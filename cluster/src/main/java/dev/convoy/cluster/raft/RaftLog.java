@@ -57,7 +57,7 @@ final class RaftLog implements LogStorage {
   private volatile long lastIndex;
   private volatile boolean syncsMarker;
 
-  /** JRaft reads the last entry for every heartbeat, to get its term. */
+  /** Spares the frequent reads of the last entry a disk access and the check of their caller. */
   private volatile @Nullable LogEntry lastEntry;
 
   /** Fails every later write, so that the replica restarts and opens the log again. */
