@@ -81,6 +81,15 @@ final class LocalReplicas {
     if (host.hasFiles(groupId) || topology.metadataGroup().listHostIds().contains(localNodeId)) {
       openReplica(groupId);
     }
+    openIfMissingVoter(groupId);
+  }
+
+  /** Like any unassigned replica, it is deleted once a leader has confirmed its removal. */
+  private void openIfMissingVoter(int groupId) {
+    if (host.isMissingVoter(groupId)) {
+      reconciledVersion = 0;
+      openReplica(groupId);
+    }
   }
 
   /**
@@ -88,6 +97,11 @@ final class LocalReplicas {
    * that have moved, so that a node with a failed disk can be removed.
    */
   void reconcile(Topology topology, boolean isTopologySaved, ReleaseCheck releaseCheck) {
+    if (isTopologySaved) {
+      host.listGroupIdsWithCandidate().stream()
+          .filter(topology::hasGroup)
+          .forEach(this::openIfMissingVoter);
+    }
     if (topology.version() == reconciledVersion && closedReplicas.isEmpty()) {
       return;
     }

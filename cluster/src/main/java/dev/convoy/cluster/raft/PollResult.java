@@ -149,6 +149,17 @@ final class PollResult {
     return !voters.listIds().contains(localNodeId) && voters.hasQuorum(this::isRunning);
   }
 
+  /**
+   * Returns whether all members have answered, none leads, and the newest configuration has this
+   * node and no quorum among the other nodes that have a replica.
+   */
+  boolean needsLocalVote() {
+    return listMissingIds().isEmpty()
+        && !hasLeader()
+        && voters.listIds().contains(localNodeId)
+        && !voters.hasQuorum(id -> matches(id, status -> status.phase() != ReplicaStatus.Phase.ABSENT));
+  }
+
   /** Returns whether all of {@code nodeIds} have answered, and are a quorum with this node. */
   boolean isAnsweringQuorum(List<Integer> nodeIds) {
     return statuses.keySet().containsAll(nodeIds)

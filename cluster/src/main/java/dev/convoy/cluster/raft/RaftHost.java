@@ -55,6 +55,10 @@ public final class RaftHost implements AutoCloseable {
   private final Duration electionTimeout;
   private final Executor executor;
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
+
+  /** The last node that asked for a vote in a group without an open replica, by group id. */
+  private final Map<Integer, Integer> candidateIds = new ConcurrentHashMap<>();
+
   private final Map<Integer, CatchUpQueue> queuesBySourceId = new ConcurrentHashMap<>();
   private final CompletableFuture<Throwable> fatalFailure = new CompletableFuture<>();
   private final SharedLog sharedLog;
@@ -275,6 +279,23 @@ public final class RaftHost implements AutoCloseable {
     return membership.pollReplicas(new Poll(groupId, 0, List.of()), nodeIds);
   }
 
+  /** Returns the groups for which {@link #isMissingVoter} may hold. */
+  public List<Integer> listGroupIdsWithCandidate() {
+    return List.copyOf(candidateIds.keySet());
+  }
+
+  /**
+   * Returns whether {@code groupId} has asked for this node's vote since the last call, and can elect
+   * no leader until this node creates a replica. Blocks after such a request.
+   */
+  public boolean isMissingVoter(int groupId) {
+    Integer candidateId = candidateIds.remove(groupId);
+    return candidateId != null
+        && !hasFiles(groupId)
+        && RecoveryProtocol.isMissingVoter(
+            membership, groupId, candidateId, ReplicaStatus.createAbsent(findSuccessors(groupId)));
+  }
+
   /** Throws 57P03 if the group has files here that are not open. May block. */
   public ReplicaStatus answerPoll(int senderId, Poll poll) {
     int groupId = poll.groupId();
@@ -439,6 +460,9 @@ public final class RaftHost implements AutoCloseable {
       recordCatchUpRequest(senderId);
       Replica<?> replica = getReplica(call.groupId());
       return runAsync(() -> readFile(replica, call));
+    }
+    if (call.kind() == RaftProtocol.Kind.REQUEST_VOTE && !replicas.containsKey(call.groupId())) {
+      candidateIds.put(call.groupId(), senderId);
     }
     return getReplica(call.groupId()).handleCall(senderId, call);
   }

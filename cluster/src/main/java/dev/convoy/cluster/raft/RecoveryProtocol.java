@@ -42,6 +42,19 @@ public final class RecoveryProtocol {
     this.verifier = verifier;
   }
 
+  /**
+   * Returns whether this node, which has no replica of {@code groupId}, must open one although the
+   * topology assigns it none: it became a voter in a move that was cancelled, and has lost its disk.
+   * Blocks.
+   *
+   * @param candidateId the node that has asked for its vote
+   */
+  public static boolean isMissingVoter(
+      Membership membership, int groupId, int candidateId, ReplicaStatus local) {
+    return new PollResult(membership, new Poll(groupId, 0, List.of(candidateId)), local)
+        .needsLocalVote();
+  }
+
   /** Makes later attempts poll {@code nodeIds}, which an inbound request has named. Thread-safe. */
   public void addNamedIds(Collection<Integer> nodeIds) {
     namedIds.addAll(nodeIds);

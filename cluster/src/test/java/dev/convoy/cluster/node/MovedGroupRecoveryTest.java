@@ -1,5 +1,9 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataUpdate;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.placement.ReplicaSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.NodeRole;
@@ -85,6 +89,48 @@ final class MovedGroupRecoveryTest {
       cluster.waitUntilUp();
       accounts.commitInsert(GATEWAY_ID, 10, 20);
       assertThat(accounts.read(GATEWAY_ID)).hasSize(20);
+    }
+  }
+
+  /** The shard needs the vote of the receiver, to which the topology assigns no replica. */
+  @Test
+  void electsALeaderWithTheErasedVoterOfACancelledMove() throws IOException {
+    try (TestCluster cluster = startShardWithReceiver()) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      ReplicaSet original = ReplicaSet.createStable(List.of(FORGETFUL_ID, LAGGING_ID, SOURCE_ID));
+      cluster.moveGroup(0, List.of(FORGETFUL_ID, LAGGING_ID, RECEIVER_ID));
+      accounts.commitInsert(GATEWAY_ID, 0, 10);
+      cluster.stop(FORGETFUL_ID, RECEIVER_ID);
+      cluster.eraseDisk(RECEIVER_ID);
+      MetadataClient metadata = cluster.createMetadataClient();
+      TestCluster.waitUntil(
+          "the move is cancelled",
+          () -> {
+            Topology topology = metadata.read(new MetadataUpdate.Request(0, 0, 0)).join().topology();
+            boolean isCancelled = !topology.getGroup(0).listHostIds().contains(RECEIVER_ID);
+            if (!isCancelled) {
+              metadata
+                  .execute(
+                      new MetadataCommand.ReplaceTopology(
+                          topology.version(), topology.withGroup(0, original)))
+                  .join();
+            }
+            return isCancelled;
+          });
+      // The replacement of the abandoned node must not go to the receiver.
+      cluster.start(6);
+      cluster.getNode(GATEWAY_ID).abandonNode(FORGETFUL_ID);
+      TestCluster.waitUntil(
+          "node 6 receives the shard",
+          () -> Files.exists(cluster.getDirectory(6).resolve("replicas/shard-0")));
+      cluster.start(RECEIVER_ID);
+
+      cluster.waitUntilUp();
+      accounts.commitInsert(GATEWAY_ID, 10, 20);
+      assertThat(accounts.read(GATEWAY_ID)).hasSize(20);
+      TestCluster.waitUntil(
+          "the receiver has deleted its replica",
+          () -> Files.notExists(cluster.getDirectory(RECEIVER_ID).resolve("replicas/shard-0")));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.simulation;
 
+import dev.convoy.cluster.raft.RecoveryProtocol;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.membership.PeerStateExchange;
@@ -30,6 +31,7 @@ final class NodeProcess implements TopologyHolder {
   final HistoryTracker history;
   final ModelMembership membership;
   final Map<Integer, ModelReplica> replicas = new TreeMap<>();
+  private final Map<Integer, Integer> candidateIds = new TreeMap<>();
   private Topology topology;
   private @Nullable ModelMetadata metadata;
   private boolean isInContact;
@@ -85,9 +87,15 @@ final class NodeProcess implements TopologyHolder {
     return Optional.ofNullable(replicas.get(groupId)).flatMap(ModelReplica::findRaft);
   }
 
-  Optional<ModelRaft> acceptRaftCall(int senderId, int groupId) {
+  Optional<ModelRaft> acceptRaftCall(int senderId, int groupId, boolean isVoteRequest) {
+    if (membership.getRetiredIds().contains(senderId)) {
+      return Optional.empty();
+    }
     ModelReplica replica = replicas.get(groupId);
-    if (replica == null || membership.getRetiredIds().contains(senderId)) {
+    if (replica == null) {
+      if (isVoteRequest && !world.isReleasedProtocol) {
+        candidateIds.put(groupId, senderId);
+      }
       return Optional.empty();
     }
     if (replica.findRaft().isEmpty()) {
@@ -225,13 +233,23 @@ final class NodeProcess implements TopologyHolder {
     for (int groupId : epoch == 0 ? List.of(Topology.METADATA_GROUP_ID) : topology.listGroupIds()) {
       List<Integer> hostIds = topology.getGroup(groupId).listHostIds();
       if (!replicas.containsKey(groupId)
-          && (hostIds.contains(nodeId) || disk.logs.containsKey(groupId))) {
+          && (hostIds.contains(nodeId) || disk.logs.containsKey(groupId) || isMissingVoter(groupId))) {
         restartReplica(groupId);
       }
       if (epoch != 0 && replicas.containsKey(groupId) && !hostIds.contains(nodeId)) {
         deleteIfMoved(groupId, hostIds);
       }
     }
+  }
+
+  private boolean isMissingVoter(int groupId) {
+    Integer candidateId = candidateIds.remove(groupId);
+    return candidateId != null
+        && RecoveryProtocol.isMissingVoter(
+            membership,
+            groupId,
+            candidateId,
+            ReplicaStatus.createAbsent(disk.successors.get(groupId)));
   }
 
   private void deleteIfMoved(int groupId, List<Integer> hostIds) {

@@ -102,11 +102,9 @@ class RecoverySimulationTest {
 
   /** See journal/fixes/recovery/erased_voter_of_cancelled_move_simulation-3.md. */
   @Test
-  void electsNoLeaderWithoutTheErasedVoterOfACancelledMove() throws Exception {
+  void recoversWithTheErasedVoterOfACancelledMove() {
     Schedule schedule = new Schedule(Layout.FIVE_NODES, 7_043_289, false);
-    Optional<Finding> finding = runSchedule("simulation-3", schedule, Schedule::runRandomEvents);
-    assertThat(finding.filter(Finding::isSilentLoss)).isEmpty();
-    KnownIssues.expectFailure("simulation-3", () -> assertThat(finding).isEmpty());
+    assertThat(runSchedule("simulation-3", schedule, Schedule::runRandomEvents)).isEmpty();
   }
 
   @Test
