@@ -24,6 +24,8 @@ public final class RecoveryProtocol {
   /** How long to wait for a missing member before a fence or barrier, which cost an election. */
   public static final Duration GRACE_PERIOD = Duration.ofSeconds(3);
 
+  private static final int METADATA_GROUP_ID = -1;
+
   private final int groupId;
   private final Membership membership;
   private final DiskVerifier verifier;
@@ -108,6 +110,9 @@ public final class RecoveryProtocol {
             isDiskSuspect(result));
       }
     }
+    if (hasForeignLog(local, result)) {
+      return new RecoveryDecision.ForeignLog();
+    }
     if (lacksEntries(result, floor)) {
       return decideAfterLoss(local, result, floor, elapsed);
     }
@@ -133,6 +138,13 @@ public final class RecoveryProtocol {
 
   private PollResult pollGroup(ReplicaStatus local) {
     return new PollResult(membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
+  }
+
+  /** A node of another history opens its shards only after an accepted loss of metadata. */
+  private boolean hasForeignLog(ReplicaStatus local, PollResult result) {
+    return !isMetadataGroup()
+        && result.isAheadOfRunningGroup(local.lastPosition())
+        && membership.readFloor(METADATA_GROUP_ID).acceptedEra() > 0;
   }
 
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */

@@ -93,6 +93,9 @@ public final class Replica<S extends ReplicatedState> {
     }
   }
 
+  /** Ends a session after {@link RecoveryDecision.ForeignLog}. */
+  private static final class ForeignLogException extends RuntimeException {}
+
   Replica(RaftHost host, int groupId, Path directory, ReplicatedState.Factory<S> factory) {
     this.host = host;
     this.groupId = groupId;
@@ -384,12 +387,20 @@ public final class Replica<S extends ReplicatedState> {
       if (start != null) {
         runUntilFailure(options, getSession(), start);
       }
+      return;
+    } catch (ForeignLogException _) {
+      intactState = null;
     } finally {
       session = null;
       lastWait = null;
       exporter.releaseSnapshots(_ -> true);
       disk.getLog().close();
     }
+    Path target = callBlocking(() -> host.setReplicaAside(groupId));
+    LOG.warn(
+        "Moved the replica of {} to {}, because it belongs to another history than its running peers. Its rows will be copied to recovered tables",
+        RaftHost.getGroupName(groupId),
+        target);
   }
 
   /** The supervisor is a virtual thread, whose carrier must not wait for the disk. */
@@ -527,6 +538,7 @@ public final class Replica<S extends ReplicatedState> {
         lastWait = wait;
         throw Futures.createUnavailable(wait.reason());
       }
+      case RecoveryDecision.ForeignLog _ -> throw new ForeignLogException();
     };
   }
 

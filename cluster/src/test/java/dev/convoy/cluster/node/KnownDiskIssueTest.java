@@ -1,5 +1,7 @@
 package dev.convoy.cluster.node;
 
+import java.util.HashSet;
+import java.util.Set;
 import static dev.convoy.cluster.node.RestoredClusterTest.ROW_COUNT;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +33,23 @@ final class KnownDiskIssueTest {
       assertThat(rows).hasSize(ROW_COUNT);
 
       KnownIssues.expectFailure("N1", () -> assertThat(rows).hasSize(2 * ROW_COUNT));
+    }
+  }
+
+  /** No running replica shows that the log of node 3 belongs to another history. */
+  @Test
+  void replacesLaterRowsByThoseOfDiscardedDiskAfterRestartOfAllNodes() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts =
+          RestoredClusterTest.returnDiscardedDisk(cluster, directory.resolve("discarded"));
+      cluster.stop(1, 2);
+      cluster.start(1, 2, 3);
+      cluster.acceptDataLoss(1);
+      Set<Long> keys = new HashSet<>();
+      LossResult.awaitRecovery(cluster).keysBySourceName().values().forEach(keys::addAll);
+      keys.addAll(accounts.read(1).keySet());
+
+      KnownIssues.expectFailure("salvage-1", () -> assertThat(keys).contains(20L, 21L));
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataClient;
+import java.util.Map;
+import java.util.List;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -107,6 +112,74 @@ final class RestoredClusterTest {
       cluster.stop(1);
       assertThat(accounts.read(3)).containsOnlyKeys(1L);
     }
+  }
+
+  @Test
+  void keepsTheRowsOfBothHistoriesWhenADiscardedDiskReturns(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = returnDiscardedDisk(cluster, directory.resolve("discarded"));
+      cluster.start(3);
+      cluster.acceptDataLoss(1);
+
+      TestCluster.waitUntil(
+          "the rows of node 3 are recovered or served",
+          () ->
+              !LossResult.awaitRecovery(cluster).recoveredTables().isEmpty()
+                  || accounts.read(1).containsKey(10L));
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        assertThat(accounts.read(nodeId)).containsOnlyKeys(0L, 20L, 21L);
+      }
+      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
+          .containsExactly(Map.entry("accounts", List.of(0L, 10L, 11L)));
+      cluster.stop(2);
+      accounts.commitInsert(3, 30, 31);
+      assertThat(accounts.read(3)).containsOnlyKeys(0L, 20L, 21L, 30L);
+    }
+  }
+
+  /**
+   * Restores all nodes unnoticed to a backup with row 0, which discards the rows 10 and 11, and
+   * commits the rows 20 and 21. Leaves node 3 stopped on its disk from before the restore, whose
+   * shard is in a later era.
+   */
+  static Accounts returnDiscardedDisk(TestCluster cluster, Path discardedDisk) throws IOException {
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    accounts.commitInsert(1, 0, 1);
+    backUpNodes(cluster, 1, 2, 3);
+    MetadataClient metadata = cluster.createMetadataClient();
+    for (int count = 0; count < 20; count++) {
+      metadata
+          .execute(
+              new MetadataCommand.AllocateEra(),
+              MetadataReply.AllocatedId.class,
+              MetadataClient.TIMEOUT)
+          .join();
+    }
+    cluster.stop(1, 2, 3);
+    cluster.start(1, 2, 3);
+    cluster.waitUntilUp();
+    waitUntilResolved(cluster, accounts.commitInsert(3, 10, 12));
+    cluster.stop(3);
+    FileUtils.copyDirectory(cluster.getDirectory(3).toFile(), discardedDisk.toFile());
+    cluster.restoreDisk(3);
+    restoreNodes(cluster, 1, 2);
+    cluster.clearSharedMemory(1, 2, 3);
+    cluster.start(1, 2, 3);
+    cluster.waitUntilUp();
+    waitUntilResolved(cluster, accounts.commitInsert(1, 20, 22));
+    cluster.stop(3);
+    cluster.eraseDisk(3);
+    Files.move(discardedDisk, cluster.getDirectory(3));
+    return accounts;
+  }
+
+  private static void waitUntilResolved(TestCluster cluster, long version) {
+    TestCluster.waitUntil(
+        "all replicas have resolved version " + version,
+        () ->
+            IntStream.of(1, 2, 3)
+                .allMatch(nodeId -> cluster.getStore(nodeId, 0).getResolvedVersion() >= version));
   }
 
   @Test

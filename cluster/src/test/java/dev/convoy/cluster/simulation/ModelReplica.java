@@ -103,6 +103,9 @@ final class ModelReplica {
     } else if (decision instanceof RecoveryDecision.Start start) {
       decision = null;
       catchUp(start);
+    } else if (decision instanceof RecoveryDecision.ForeignLog) {
+      process.disk.logs.remove(groupId);
+      process.restartReplica(groupId);
     } else if (!isDeciding) {
       isDeciding = true;
       try {
