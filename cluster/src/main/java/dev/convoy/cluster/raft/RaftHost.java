@@ -92,7 +92,7 @@ public final class RaftHost implements AutoCloseable {
     this.electionTimeout = electionTimeout;
     this.executor = executor;
     Executor diskExecutor = new ElasticExecutor("raft-disk", DISK_THREAD_COUNT);
-    sharedLog = new SharedLog(directory, diskExecutor);
+    sharedLog = new SharedLog(directory, membership.getClusterVersion(), diskExecutor);
     shardThreads =
         new GroupThreads(
             new LogWriter("raft-log", sharedLog, diskExecutor),

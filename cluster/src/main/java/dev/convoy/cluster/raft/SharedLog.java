@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.ClusterVersion;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.runtime.DurableFiles;
 import java.io.IOException;
@@ -30,6 +31,7 @@ final class SharedLog {
   private static final int MAX_FILE_BYTES = 4 * CHECKPOINT_BYTES;
 
   private final Path directory;
+  private final boolean mayFollowRollback;
   private final Executor executor;
   private final Object checkpointLock = new Object();
   private final List<SharedLogFile> files;
@@ -41,9 +43,13 @@ final class SharedLog {
 
   /**
    * The first {@link #checkpoint} replays what an earlier process has left in {@code directory}.
+   *
+   * @param clusterVersion the version at the start of this process, which tells whether the earlier one
+   *     can have run release 0.3.0
    */
-  SharedLog(Path directory, Executor executor) {
+  SharedLog(Path directory, ClusterVersion clusterVersion, Executor executor) {
     this.directory = directory;
+    mayFollowRollback = !clusterVersion.isAtLeast(ClusterVersion.V5);
     this.executor = executor;
     activeFile = new SharedLogFile(directory, "shared-log-0");
     previousFile = new SharedLogFile(directory, "shared-log-1");
@@ -155,8 +161,8 @@ final class SharedLog {
       return;
     }
     if (!isRecovered) {
-      activeFile.loadWrites();
-      previousFile.loadWrites();
+      activeFile.loadWrites(mayFollowRollback);
+      previousFile.loadWrites(mayFollowRollback);
       activeFile.checkpoint();
     }
     previousFile.checkpoint();

@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The content is the intact blocks of one generation, also those after a corrupt block. A
  * checkpoint overwrites all blocks with zeros. Release 0.3.0 overwrote only the first page, and
- * used positive generations: such blocks are stale unless the first block has their generation.
+ * used positive generations: such blocks are stale unless the first block has their generation. So
+ * are the blocks that precede a rollback to that release.
  */
 final class SharedLogFile {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLogFile.class);
@@ -133,13 +134,18 @@ final class SharedLogFile {
         content, blockOffset + Integer.BYTES, length - Integer.BYTES);
   }
 
-  /** Reads what an earlier process has left. A {@link #checkpoint} must precede any append. */
-  synchronized void loadWrites() throws IOException {
+  /**
+   * Reads what an earlier process has left. A {@link #checkpoint} must precede any append.
+   *
+   * @param mayFollowRollback whether release 0.3.0 may have emptied the file since this build wrote
+   *     it
+   */
+  synchronized void loadWrites(boolean mayFollowRollback) throws IOException {
     byte[] content = readContent();
     usedByteCount = content.length;
     writes.clear();
     int expectedOffset = 0;
-    for (BlockLocation block : selectCurrentBlocks(findBlocks(content))) {
+    for (BlockLocation block : selectCurrentBlocks(content, mayFollowRollback)) {
       if (block.offset() != expectedOffset) {
         LOG.warn("The bytes {} to {} of {} are corrupt", expectedOffset, block.offset(), path);
       }
@@ -187,12 +193,18 @@ final class SharedLogFile {
     return blocks;
   }
 
-  private static List<BlockLocation> selectCurrentBlocks(List<BlockLocation> blocks) {
-    if (blocks.isEmpty()
-        || (blocks.getFirst().offset() > 0 && blocks.getFirst().generation() > 0)) {
+  private static List<BlockLocation> selectCurrentBlocks(byte[] content, boolean mayFollowRollback) {
+    List<BlockLocation> blocks = findBlocks(content);
+    if (blocks.isEmpty()) {
       return List.of();
     }
     long currentGeneration = blocks.getFirst().generation();
+    // Release 0.3.0 leaves zeros or a positive generation in the first header.
+    boolean isOverwritten =
+        mayFollowRollback && ByteBuffer.wrap(content).getLong(HEADER_BYTES - Long.BYTES) >= 0;
+    if (blocks.getFirst().offset() > 0 && (currentGeneration > 0 || isOverwritten)) {
+      return List.of();
+    }
     return blocks.stream().filter(block -> block.generation() == currentGeneration).toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -162,8 +163,39 @@ final class SharedLogFaultTest {
     assertThat(listStoredIndexes(0)).containsExactly(1L);
   }
 
+  /** That release has emptied the file of this build, and has removed the entries 2 and 3. */
+  @Test
+  void replaysNoBlockFromBeforeRollback() throws IOException {
+    appendShared(0);
+    appendShared(0);
+    byte[] content = Files.readAllBytes(getSharedFile());
+    logs.getFirst().removeAfter(1);
+    Arrays.fill(content, 0, LogFormat.PAGE_BYTES, (byte) 0);
+    Files.write(getSharedFile(), content);
+
+    restartSharedLog(ClusterVersion.V4);
+    assertThat(listStoredIndexes(0)).containsExactly(1L);
+  }
+
+  @Test
+  void replaysTheBlocksAfterCorruptFirstBlockBeforeFinalization() throws IOException {
+    appendShared(0);
+    appendShared(0);
+    byte[] content = Files.readAllBytes(getSharedFile());
+    content[30] ^= 1;
+    Files.write(getSharedFile(), content);
+    dropCachedWrites();
+
+    restartSharedLog(ClusterVersion.V4);
+    assertThat(listStoredIndexes(0)).containsExactly(1L, 3L);
+  }
+
   private void restartSharedLog() throws IOException {
-    sharedLog = new SharedLog(directory, _ -> {});
+    restartSharedLog(ClusterVersion.LATEST);
+  }
+
+  private void restartSharedLog(ClusterVersion version) throws IOException {
+    sharedLog = new SharedLog(directory, version, _ -> {});
     sharedLog.checkpoint();
   }
 

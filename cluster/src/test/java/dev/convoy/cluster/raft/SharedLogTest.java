@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,7 +25,7 @@ final class SharedLogTest {
 
   @BeforeEach
   void openLogs() throws IOException {
-    sharedLog = new SharedLog(directory, _ -> {});
+    sharedLog = new SharedLog(directory, ClusterVersion.LATEST, _ -> {});
     sharedLog.checkpoint();
     log = new RaftLog(new StoredLog(getLogFile().getParent()));
     log.setSharedLog(sharedLog, 0);
