@@ -110,7 +110,7 @@ public final class RecoveryProtocol {
             isDiskSuspect(result));
       }
     }
-    if (hasForeignLog(local, result)) {
+    if (mayHaveForeignLog() && result.isAheadOfRunningGroup(local.lastPosition())) {
       return new RecoveryDecision.ForeignLog();
     }
     if (lacksEntries(result, floor)) {
@@ -141,10 +141,8 @@ public final class RecoveryProtocol {
   }
 
   /** A node of another history opens its shards only after an accepted loss of metadata. */
-  private boolean hasForeignLog(ReplicaStatus local, PollResult result) {
-    return !isMetadataGroup()
-        && result.isAheadOfRunningGroup(local.lastPosition())
-        && membership.readFloor(METADATA_GROUP_ID).acceptedEra() > 0;
+  boolean mayHaveForeignLog() {
+    return !isMetadataGroup() && membership.readFloor(METADATA_GROUP_ID).acceptedEra() > 0;
   }
 
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */

@@ -93,7 +93,7 @@ public final class Replica<S extends ReplicatedState> {
     }
   }
 
-  /** Ends a session after {@link RecoveryDecision.ForeignLog}. */
+  /** Ends a session whose log is a {@link RecoveryDecision.ForeignLog foreign} one. */
   private static final class ForeignLogException extends RuntimeException {}
 
   Replica(RaftHost host, int groupId, Path directory, ReplicatedState.Factory<S> factory) {
@@ -496,6 +496,9 @@ public final class Replica<S extends ReplicatedState> {
         if (!Objects.equals(local.missingCommit(), getStatus().missingCommit())) {
           throw Futures.createUnavailable("the sync record was found during the poll");
         }
+        if (recovery.mayHaveForeignLog() && differsFromLeader(start.replies())) {
+          throw new ForeignLogException();
+        }
         if (recorder != null && diskState == DiskState.INTACT) {
           // The disk must stay intact if the process is killed while it replaces entries.
           recorder.startRecording();
@@ -526,6 +529,12 @@ public final class Replica<S extends ReplicatedState> {
       waitBeforeRetry(delayMillis);
     }
     return null;
+  }
+
+  private boolean differsFromLeader(Map<Integer, ReplicaStatus> replies) {
+    LogComparison comparison = new LogComparison(host, groupId, getSession().disk().getLog());
+    return replies.entrySet().stream()
+        .anyMatch(reply -> reply.getValue().isLeader() && comparison.differsFrom(reply.getKey()));
   }
 
   private RecoveryDecision.Start requireStart(RecoveryDecision decision) {

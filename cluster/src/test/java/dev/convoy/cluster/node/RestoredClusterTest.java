@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.raft.ForeignEntries;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -135,6 +136,33 @@ final class RestoredClusterTest {
       cluster.stop(2);
       accounts.commitInsert(3, 30, 31);
       assertThat(accounts.read(3)).containsOnlyKeys(0L, 20L, 21L, 30L);
+    }
+  }
+
+  @Test
+  void setsAsideALogWithOtherEntriesInTheSameTerm(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 1);
+      backUpNodes(cluster, 1, 2, 3);
+      restoreNodes(cluster, 1, 2, 3);
+      cluster.start(1, 2, 3);
+      cluster.acceptDataLoss(1);
+      LossResult.awaitRecovery(cluster);
+      long sharedIndex = cluster.getReplica(3, 0).getLastPosition().index();
+      waitUntilResolved(cluster, accounts.commitInsert(1, 1, 2));
+      cluster.stop(3);
+      accounts.commitInsert(1, 2, 3);
+      ForeignEntries.replaceEntries(
+          cluster.getDirectory(3).resolve("replicas/shard-0/log"), sharedIndex);
+      cluster.start(3);
+      cluster.waitUntilUp();
+
+      TestCluster.waitUntil(
+          "the rows of node 3 are recovered",
+          () -> LossResult.awaitRecovery(cluster).keysBySourceName().containsKey("accounts"));
+      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName().get("accounts")).contains(0L);
+      assertThat(accounts.read(3)).containsOnlyKeys(0L, 1L, 2L);
     }
   }
 
