@@ -5,8 +5,8 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import java.util.Arrays;
 
 /**
- * Compares the end of a replica's log with a leader's. Raft takes entries at one position for equal,
- * but two histories that continue one backup can use the same terms.
+ * Compares the end of a replica's log with a leader's. Raft takes entries at one position for
+ * equal, but two histories that continue one backup can use the same terms.
  */
 record LogComparison(RaftHost host, int groupId, RaftLog log) {
   /** Both histories may end with equal entries that only resolve transactions. */

@@ -157,13 +157,14 @@ final class PollResult {
     return listMissingIds().isEmpty()
         && !hasLeader()
         && voters.listIds().contains(localNodeId)
-        && !voters.hasQuorum(id -> matches(id, status -> status.phase() != ReplicaStatus.Phase.ABSENT));
+        && !voters.hasQuorum(
+            id -> matches(id, status -> status.phase() != ReplicaStatus.Phase.ABSENT));
   }
 
   /**
    * Returns whether the local log has an entry that no leader of the running replicas can have
-   * written: it is from a term that a quorum of them has not reached, or after the end of the log of
-   * its term's leader.
+   * written: it is from a term that a quorum of them has not reached, or after the end of the log
+   * of its term's leader.
    */
   boolean isAheadOfRunningGroup(LogPosition localEnd) {
     return voters.hasQuorum(

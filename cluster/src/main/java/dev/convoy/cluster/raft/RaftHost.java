@@ -300,8 +300,8 @@ public final class RaftHost implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code groupId} has asked for this node's vote since the last call, and can elect
-   * no leader until this node creates a replica. Blocks after such a request.
+   * Returns whether {@code groupId} has asked for this node's vote since the last call, and can
+   * elect no leader until this node creates a replica. Blocks after such a request.
    */
   public boolean isMissingVoter(int groupId) {
     Integer candidateId = candidateIds.remove(groupId);

@@ -46,8 +46,8 @@ public final class RecoveryProtocol {
 
   /**
    * Returns whether this node, which has no replica of {@code groupId}, must open one although the
-   * topology assigns it none: it became a voter in a move that was cancelled, and has lost its disk.
-   * Blocks.
+   * topology assigns it none: it became a voter in a move that was cancelled, and has lost its
+   * disk. Blocks.
    *
    * @param candidateId the node that has asked for its vote
    */

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.raft;
 
-import dev.convoy.types.io.ClusterVersion;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.runtime.DurableFiles;
+import dev.convoy.types.io.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -44,8 +44,8 @@ final class SharedLog {
   /**
    * The first {@link #checkpoint} replays what an earlier process has left in {@code directory}.
    *
-   * @param clusterVersion the version at the start of this process, which tells whether the earlier one
-   *     can have run release 0.3.0
+   * @param clusterVersion the version at the start of this process, which tells whether the earlier
+   *     one can have run release 0.3.0
    */
   SharedLog(Path directory, ClusterVersion clusterVersion, Executor executor) {
     this.directory = directory;

@@ -193,7 +193,8 @@ final class SharedLogFile {
     return blocks;
   }
 
-  private static List<BlockLocation> selectCurrentBlocks(byte[] content, boolean mayFollowRollback) {
+  private static List<BlockLocation> selectCurrentBlocks(
+      byte[] content, boolean mayFollowRollback) {
     List<BlockLocation> blocks = findBlocks(content);
     if (blocks.isEmpty()) {
       return List.of();

@@ -89,7 +89,8 @@ public final class SyncRecordFile implements AutoCloseable {
       Path path = findPath(clusterId).orElseThrow();
       if (syncRecord != null || Files.exists(path)) {
         openFile(path);
-        // The directory of another node of this cluster may be missing because it is being restored.
+        // The directory of another node of this cluster may be missing because it is being
+        // restored.
         DurableFiles.listDirectory(requireNonNull(path.getParent())).stream()
             .filter(other -> !other.getFileName().toString().startsWith(getNamePrefix(clusterId)))
             .forEach(this::deleteIfOrphaned);
@@ -169,7 +170,10 @@ public final class SyncRecordFile implements AutoCloseable {
   }
 
   private static boolean isExpired(Path path) throws IOException {
-    return Files.getLastModifiedTime(path).toInstant().plus(ORPHAN_RETENTION).isBefore(Instant.now());
+    return Files.getLastModifiedTime(path)
+        .toInstant()
+        .plus(ORPHAN_RETENTION)
+        .isBefore(Instant.now());
   }
 
   synchronized Optional<SyncRecord> findRecord() {

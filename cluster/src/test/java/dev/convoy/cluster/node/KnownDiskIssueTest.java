@@ -1,7 +1,5 @@
 package dev.convoy.cluster.node;
 
-import java.util.HashSet;
-import java.util.Set;
 import static dev.convoy.cluster.node.RestoredClusterTest.ROW_COUNT;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +11,10 @@ import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,7 +49,7 @@ final class KnownDiskIssueTest {
       LossResult.awaitRecovery(cluster).keysBySourceName().values().forEach(keys::addAll);
       keys.addAll(accounts.read(1).keySet());
 
-      KnownIssues.expectFailure("salvage-1", () -> assertThat(keys).contains(20L, 21L));
+      KnownIssues.expectFailure("salvage-1", () -> assertThat(keys).contains(10L, 11L, 20L, 21L));
     }
   }
 

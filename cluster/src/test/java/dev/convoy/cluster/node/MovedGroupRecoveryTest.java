@@ -1,13 +1,13 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.metadata.MetadataCommand;
-import dev.convoy.cluster.metadata.MetadataUpdate;
-import dev.convoy.cluster.metadata.MetadataClient;
-import dev.convoy.cluster.placement.ReplicaSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataUpdate;
+import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.JointEntries;
 import dev.convoy.cluster.raft.RaftHost;
@@ -106,7 +106,8 @@ final class MovedGroupRecoveryTest {
       TestCluster.waitUntil(
           "the move is cancelled",
           () -> {
-            Topology topology = metadata.read(new MetadataUpdate.Request(0, 0, 0)).join().topology();
+            Topology topology =
+                metadata.read(new MetadataUpdate.Request(0, 0, 0)).join().topology();
             boolean isCancelled = !topology.getGroup(0).listHostIds().contains(RECEIVER_ID);
             if (!isCancelled) {
               metadata

@@ -1,22 +1,22 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.raft.ForeignEntries;
-import dev.convoy.cluster.metadata.MetadataReply;
-import dev.convoy.cluster.metadata.MetadataCommand;
-import dev.convoy.cluster.metadata.MetadataClient;
-import java.util.Map;
-import java.util.List;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.raft.ForeignEntries;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -145,7 +145,10 @@ final class RestoredClusterTest {
       Accounts accounts = Accounts.create(cluster, "accounts");
       accounts.commitInsert(1, 0, 1);
       backUpNodes(cluster, 1, 2, 3);
+      accounts.commitInsert(1, 10, 11);
       restoreNodes(cluster, 1, 2, 3);
+      // No snapshot may replace the entries that differ.
+      cluster.setMaxLogBytes(64 << 20);
       cluster.start(1, 2, 3);
       cluster.acceptDataLoss(1);
       LossResult.awaitRecovery(cluster);
@@ -161,7 +164,8 @@ final class RestoredClusterTest {
       TestCluster.waitUntil(
           "the rows of node 3 are recovered",
           () -> LossResult.awaitRecovery(cluster).keysBySourceName().containsKey("accounts"));
-      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName().get("accounts")).contains(0L);
+      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName().get("accounts"))
+          .containsExactly(0L);
       assertThat(accounts.read(3)).containsOnlyKeys(0L, 1L, 2L);
     }
   }

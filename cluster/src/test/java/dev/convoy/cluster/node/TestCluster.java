@@ -86,6 +86,7 @@ final class TestCluster implements AutoCloseable {
 
   private final Set<Integer> isolatedIds = new HashSet<>();
   private UnaryOperator<Transport> transportDecorator = UnaryOperator.identity();
+  private long maxLogBytes = MAX_LOG_BYTES;
 
   private ClusterIdAssignment clusterIdAssignment;
 
@@ -227,6 +228,11 @@ final class TestCluster implements AutoCloseable {
                 }));
   }
 
+  /** Applies to the nodes that start from now on. */
+  void setMaxLogBytes(long byteCount) {
+    maxLogBytes = byteCount;
+  }
+
   Transport getTransport(int nodeId) {
     return members.get(nodeId).transport();
   }
@@ -249,7 +255,7 @@ final class TestCluster implements AutoCloseable {
             replicaCount,
             ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
             replacementDelay,
-            MAX_LOG_BYTES,
+            maxLogBytes,
             clusterIdAssignment,
             new SyncRecordLocation(getSharedMemoryDirectory(processId), "test"));
     NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);

@@ -296,6 +296,8 @@ final class ModelRaft {
   }
 
   private Optional<ModelRaft> findPeer(int peerId) {
-    return world.connect(nodeId, peerId).flatMap(peer -> peer.acceptRaftCall(nodeId, groupId, role != Role.LEADER));
+    return world
+        .connect(nodeId, peerId)
+        .flatMap(peer -> peer.acceptRaftCall(nodeId, groupId, role != Role.LEADER));
   }
 }

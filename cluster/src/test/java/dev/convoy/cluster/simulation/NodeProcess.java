@@ -1,6 +1,5 @@
 package dev.convoy.cluster.simulation;
 
-import dev.convoy.cluster.raft.RecoveryProtocol;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.membership.HistoryTracker;
 import dev.convoy.cluster.membership.PeerStateExchange;
@@ -11,6 +10,7 @@ import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CleanShutdown;
 import dev.convoy.cluster.raft.Poll;
+import dev.convoy.cluster.raft.RecoveryProtocol;
 import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.cluster.raft.Voters;
 import java.util.ArrayList;
@@ -233,7 +233,9 @@ final class NodeProcess implements TopologyHolder {
     for (int groupId : epoch == 0 ? List.of(Topology.METADATA_GROUP_ID) : topology.listGroupIds()) {
       List<Integer> hostIds = topology.getGroup(groupId).listHostIds();
       if (!replicas.containsKey(groupId)
-          && (hostIds.contains(nodeId) || disk.logs.containsKey(groupId) || isMissingVoter(groupId))) {
+          && (hostIds.contains(nodeId)
+              || disk.logs.containsKey(groupId)
+              || isMissingVoter(groupId))) {
         restartReplica(groupId);
       }
       if (epoch != 0 && replicas.containsKey(groupId) && !hostIds.contains(nodeId)) {
