@@ -6,9 +6,8 @@ Found by independent test, connector-7.
 
 **Cause.** The refresh looked the new table up by name before the subscriber had renamed the old one.
 
-**Fix.** If a new table has the stored name of a table that is still published, the refresh first waits as `WAIT FOR SUBSCRIPTION` does.
-A disabled or failed subscription cannot catch up, and a refresh with `copy_all` may have no slot, so these still raise 55006.
+**Fix.** The new table has a temporary name until its copy commits; see interval-1. The first fix waited for the subscriber's rename, which a disabled or failed subscription cannot make.
 
 **Test.** `SubscriptionTest.refreshesDirectlyAfterTheSourceHasSwappedTables`, which failed first.
 
-**Cost.** One more read of the source's catalog for each refresh, and in that case a wait for the lag. Not measured.
+**Cost.** See interval-1.

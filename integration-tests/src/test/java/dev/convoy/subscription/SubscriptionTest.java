@@ -430,6 +430,38 @@ class SubscriptionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " WITH (copy_all = true)"})
+  void refreshesAfterADropAndASwapOfTables(String options) throws Exception {
+    source.execute(
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE old AS SELECT 0 AS id");
+    createSubscription("TABLE t", "TABLE old");
+    for (int number = 1; number <= 2; number++) {
+      source.execute(
+          "DROP TABLE old; ALTER TABLE t RENAME TO old; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (%d)"
+              .formatted(number + 1));
+      SourceServer.waitForState(convoy, name, "state = 'failed'");
+      alterSubscription("REFRESH PUBLICATION" + options);
+      SourceServer.assertSameRows(source, convoy, name, "TABLE t", "TABLE old");
+      assertThat(convoy.queryRows("DELETE FROM old_%d RETURNING id".formatted(number)))
+          .containsExactly("" + (number - 1));
+    }
+    assertChangeArrives(
+        "INSERT INTO t VALUES (8); INSERT INTO old VALUES (9)", "TABLE t", "TABLE old");
+  }
+
+  @Test
+  void keepsNamesOfSwappedTablesUntilCopyCommits() throws SQLException {
+    source.execute("CREATE TABLE t AS SELECT 1 AS id");
+    createSubscription("TABLE t");
+    alterSubscription("DISABLE");
+    source.execute("ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 2 AS id");
+    alterSubscription("REFRESH PUBLICATION");
+    assertThat(convoy.queryRows("TABLE t")).containsExactly("1");
+    alterSubscription("ENABLE");
+    SourceServer.assertSameRows(source, convoy, name, "TABLE t", "TABLE old");
+  }
+
   @Test
   void stopsAtGapOrUnsupportedValue() throws Exception {
     source.execute("CREATE TABLE t (id int PRIMARY KEY, amount numeric)");

@@ -14,11 +14,9 @@ import dev.convoy.parser.syntax.SubscriptionStatement;
 import dev.convoy.server.activity.SubscriptionMonitor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -168,7 +166,6 @@ public record SubscriptionStatements(
       ReplicationSlot slot = new ReplicationSlot(connection, source);
       if (!copiesAll) {
         slot.requireChangesFrom(0);
-        waitForReusedNames(previous, connection, source.publicationNames());
       }
       // The stream cannot name a publication that is younger than its position.
       boolean restarts =
@@ -192,36 +189,14 @@ public record SubscriptionStatements(
     }
   }
 
-  /**
-   * If the source has given the name of a subscribed table to another one, waits until the
-   * subscriber has renamed the local table.
-   */
-  private void waitForReusedNames(
-      Subscription subscription, SourceConnection connection, List<String> publicationNames) {
-    if (!subscription.isRunnable()) {
-      return;
-    }
-    Map<Long, PublishedTable> added =
-        new TreeMap<>(new SourceCatalog(connection, publicationNames).readCurrentTables());
-    Set<String> retainedLabels = new HashSet<>();
-    for (SubscribedTable table : subscription.listTables(session.readCatalog()).values()) {
-      if (added.remove(table.source().oid()) != null) {
-        retainedLabels.add(table.source().getLabel());
-      }
-    }
-    if (added.values().stream().map(PublishedTable::getLabel).anyMatch(retainedLabels::contains)) {
-      new LsnWaiter(cluster, monitor, session)
-          .waitForLsn(subscription.name(), connection.requestLogFlush());
-    }
-  }
-
   /** Releases the tables that are no longer published, and adds the new ones. */
   private void refreshTables(
       Subscription subscription, SourceConnection connection, boolean copiesAll) {
     SourceCatalog catalog = new SourceCatalog(connection, subscription.source().publicationNames());
     TableDefinitions definitions =
         new TableDefinitions(session, subscription, DefaultCollation.readFrom(connection));
-    Map<Long, PublishedTable> unmatched = new TreeMap<>(catalog.readCurrentTables());
+    Map<Long, PublishedTable> publishedTables = catalog.readCurrentTables();
+    Map<Long, PublishedTable> unmatched = new TreeMap<>(publishedTables);
     CatalogContents contents = session.readCatalog();
     boolean hasSameOids =
         contents
@@ -248,20 +223,25 @@ public record SubscriptionStatements(
                   .filter(published -> published.getLabel().equals(table.source().getLabel()))
                   .findFirst();
           recreated.ifPresentOrElse(
-              published -> unmatched.remove(published.oid()),
-              () ->
-                  notices.accept(
-                      "table "
-                          + table.source().getLabel()
-                          + " is no longer published; its rows stay, and are writable"));
-          putTable(
-              relationId,
-              recreated
-                  .map(
-                      published ->
-                          new SubscribedTable(
-                              subscription.name(), table.source().renumberAs(published), true))
-                  .orElse(null));
+              published -> {
+                unmatched.remove(published.oid());
+                putTable(
+                    relationId,
+                    new SubscribedTable(
+                        subscription.name(), table.source().renumberAs(published), true));
+              },
+              () -> {
+                putTable(relationId, null);
+                notices.accept(
+                    "table %s is no longer published; its rows stay%s, and are writable"
+                        .formatted(
+                            table.source().getLabel(),
+                            definitions
+                                .renameReleasedTable(
+                                    relationId, table.source(), publishedTables.values())
+                                .map(name -> " under the name \"" + name + "\"")
+                                .orElse("")));
+              });
         });
     for (PublishedTable published : unmatched.values()) {
       if (published.heaps().isEmpty() && !published.isPublishedViaRoot()) {
@@ -296,9 +276,14 @@ public record SubscriptionStatements(
     if (refusal.isPresent()) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal.get());
     }
-    putTable(
-        definitions.prepareTable(published),
-        new SubscribedTable(definitions.subscription().name(), published, true));
+    long relationId = definitions.prepareTable(published);
+    putTable(relationId, new SubscribedTable(definitions.subscription().name(), published, true));
+    String localName = definitions.getTable(relationId).name();
+    if (!localName.equals(published.name())) {
+      notices.accept(
+          "the new table %s is named \"%s\" until its copy commits, since the subscription has yet to rename the previous one"
+              .formatted(published.getLabel(), localName));
+    }
     catalog
         .listOmittedColumns(published)
         .forEach(

@@ -18,6 +18,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -64,25 +65,27 @@ record TableDefinitions(
     return SourceConnection.quoteName(schema) + "." + SourceConnection.quoteName(name);
   }
 
-  /** Creates the table or checks the existing one, and returns its relation id. */
+  /**
+   * Creates the table or checks the existing one, and returns its relation id. If the source has
+   * renamed the table that has its name here, it gets a temporary name until its copy commits.
+   */
   long prepareTable(PublishedTable published) {
     CatalogContents.Name name = getName(published);
+    if (findTableWithSourceName(name).isPresent()) {
+      String unusedName = findUnusedTableName(name, List.of());
+      createTable(published, unusedName);
+      long relationId =
+          session
+              .readCatalog()
+              .findRelation(new CatalogContents.Name(published.schema(), unusedName))
+              .orElseThrow()
+              .relationId();
+      assignTemporaryName(relationId);
+      return relationId;
+    }
     String sqlName = formatName(published.schema(), published.name());
     if (!session.readCatalog().containsRelation(name)) {
-      List<String> elements = new ArrayList<>();
-      published
-          .attributes()
-          .forEach(
-              attribute ->
-                  elements.add(
-                      formatColumn(published, attribute)
-                          + (attribute.isNullable() ? "" : " NOT NULL")));
-      if (!published.keyNumbers().isEmpty()) {
-        elements.add(formatKey(published));
-      }
-      session.executeSql(
-          "CREATE SCHEMA IF NOT EXISTS " + SourceConnection.quoteName(published.schema()));
-      session.executeSql("CREATE TABLE " + sqlName + " (" + String.join(", ", elements) + ")");
+      createTable(published, published.name());
     }
     session.executeSql("LOCK TABLE " + sqlName);
     CatalogContents contents = session.readCatalog();
@@ -106,6 +109,73 @@ record TableDefinitions(
     }
     checkColumns(getTable(relation.relationId()), published);
     return relation.relationId();
+  }
+
+  private void createTable(PublishedTable published, String name) {
+    List<String> elements = new ArrayList<>();
+    published
+        .attributes()
+        .forEach(
+            attribute ->
+                elements.add(
+                    formatColumn(published, attribute)
+                        + (attribute.isNullable() ? "" : " NOT NULL")));
+    if (!published.keyNumbers().isEmpty()) {
+      elements.add(formatKey(published));
+    }
+    session.executeSql(
+        "CREATE SCHEMA IF NOT EXISTS " + SourceConnection.quoteName(published.schema()));
+    session.executeSql(
+        "CREATE TABLE %s (%s)"
+            .formatted(formatName(published.schema(), name), String.join(", ", elements)));
+  }
+
+  /**
+   * Renames a table that is no longer subscribed if one of {@code publishedTables} has taken its
+   * name on the source, and returns the new name. A name that the user has chosen stays.
+   */
+  Optional<String> renameReleasedTable(
+      long relationId, PublishedTable previous, Collection<PublishedTable> publishedTables) {
+    CatalogContents.Name name = getName(previous);
+    List<CatalogContents.Name> publishedNames =
+        publishedTables.stream().map(TableDefinitions::getName).toList();
+    if (!publishedNames.contains(name)
+        || !CatalogContents.Name.of(lockTable(relationId)).equals(name)) {
+      return Optional.empty();
+    }
+    String newName = findUnusedTableName(name, publishedNames);
+    executeAlteration(relationId, "RENAME TO " + SourceConnection.quoteName(newName));
+    return Optional.of(newName);
+  }
+
+  private String findUnusedTableName(
+      CatalogContents.Name name, List<CatalogContents.Name> reservedNames) {
+    CatalogContents contents = session.readCatalog();
+    return findUnusedName(
+        name.name(),
+        candidate -> {
+          CatalogContents.Name qualified = new CatalogContents.Name(name.schema(), candidate);
+          return contents.containsRelation(qualified) || reservedNames.contains(qualified);
+        });
+  }
+
+  /** Returns the subscription's table whose local name and stored source name are {@code name}. */
+  private Optional<Long> findTableWithSourceName(CatalogContents.Name name) {
+    CatalogContents contents = session.readCatalog();
+    return contents
+        .findRelation(name)
+        .map(RelationDescriptor::relationId)
+        .filter(
+            relationId ->
+                contents
+                    .find(CatalogMap.SUBSCRIBED_TABLES, relationId)
+                    .filter(table -> table.subscriptionName().equals(subscription.name()))
+                    .filter(table -> getName(table.source()).equals(name))
+                    .isPresent());
+  }
+
+  private void assignTemporaryName(long relationId) {
+    executeAlteration(relationId, "RENAME TO " + TEMPORARY_PREFIX + relationId);
   }
 
   private boolean hasRows(String query) {
@@ -206,17 +276,7 @@ record TableDefinitions(
             || table.name().equals(TEMPORARY_PREFIX + relationId))) {
       return;
     }
-    CatalogContents contents = session.readCatalog();
-    var tables = contents.getMap(CatalogMap.SUBSCRIBED_TABLES);
-    String subscriptionName = requireNonNull(tables.get(relationId)).subscriptionName();
-    tables.forEach(
-        (otherId, other) -> {
-          if (other.subscriptionName().equals(subscriptionName)
-              && getName(other.source()).equals(newName)
-              && CatalogContents.Name.of(getTable(otherId)).equals(newName)) {
-            executeAlteration(otherId, "RENAME TO " + TEMPORARY_PREFIX + otherId);
-          }
-        });
+    findTableWithSourceName(newName).ifPresent(this::assignTemporaryName);
     if (!table.schema().equals(current.schema())) {
       String schema = SourceConnection.quoteName(current.schema());
       session.executeSql("CREATE SCHEMA IF NOT EXISTS " + schema);
