@@ -235,6 +235,21 @@ class IndexMaintenanceTest extends IndexedEventsFixture {
   }
 
   @Test
+  void renamesTableThatAPredicateNames() throws SQLException {
+    client.execute(
+        "CREATE INDEX events_by_name ON indexed_events (id) WHERE indexed_events.kind = 1");
+    client.execute(
+        "BEGIN; INSERT INTO indexed_events (id, kind) VALUES (1, 1), (2, 2); ALTER TABLE indexed_events RENAME TO kind");
+    client.execute(
+        "INSERT INTO kind (id, kind) VALUES (3, 1), (4, 2); ALTER TABLE kind RENAME TO indexed_events; COMMIT");
+    client.execute("INSERT INTO indexed_events (id, kind) VALUES (5, 1), (6, 2)");
+    assertThat(client.queryRows("SELECT id FROM convoy_index.events_by_name ORDER BY id"))
+        .containsExactly("1", "3", "5");
+    client.execute("CREATE INDEX ON indexed_events (kind) WHERE (indexed_events).amount > 0");
+    client.assertFails("42P17", "ALTER TABLE indexed_events RENAME TO other_events");
+  }
+
+  @Test
   void renamesColumnWhoseNameIsALiteralOfAPredicate() throws SQLException {
     client.execute(
         "CREATE INDEX events_by_literal ON indexed_events (kind) WHERE label = 'Amount'");

@@ -488,6 +488,17 @@ class SourceChangeTest {
   }
 
   @Test
+  void renamesTableOfPartialIndex() throws SQLException {
+    changeSource("CREATE TABLE t AS SELECT id, 't' AS kind FROM generate_series(1, 2) id");
+    createSubscription("");
+    convoy.execute("CREATE INDEX " + name + "_even ON t (id) WHERE t.id % 2 = 0 AND kind = 't'");
+    changeSource("ALTER TABLE t RENAME TO u; INSERT INTO u VALUES (3, 't'), (4, 't'), (6, 'u')");
+    assertSameRows("TABLE u");
+    assertThat(convoy.queryRows("SELECT id FROM convoy_index." + name + "_even ORDER BY id"))
+        .containsExactly("2", "4");
+  }
+
+  @Test
   void copiesIfLocalEnumHasFormerNameOfNewLabel() throws SQLException {
     changeSource(ENUM_TABLE);
     convoy.execute("CREATE SCHEMA " + name + "; CREATE TYPE e AS ENUM ('a', 'b', 'c', 'lost')");

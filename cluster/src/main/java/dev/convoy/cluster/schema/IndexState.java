@@ -62,15 +62,20 @@ public record IndexState(IndexDescriptor descriptor, @Nullable IndexBuild build)
                         storage.sortKey())));
   }
 
-  private void rejectRenaming(String oldName, String newName) {
+  /**
+   * Returns whether the catalog refuses to rename a table or column that is called {@code name}.
+   */
+  public boolean preventsRenameOf(String name) {
     String predicateSql = descriptor.predicateSql();
-    if (predicateSql != null
+    return predicateSql != null
         && !descriptor.isUnique()
-        && !oldName.equals(newName)
-        && Pattern.compile(
-                "(?i)(?<!\\w)" + Pattern.quote(oldName.replace("\"", "\"\"")) + "(?!\\w)")
+        && Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(name.replace("\"", "\"\"")) + "(?!\\w)")
             .matcher(predicateSql)
-            .find()) {
+            .find();
+  }
+
+  private void rejectRenaming(String oldName, String newName) {
+    if (!oldName.equals(newName) && preventsRenameOf(oldName)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "renaming or dropping \"%s\" is not supported while the predicate of index \"%s\" names it; drop the index and create it again"

@@ -307,13 +307,21 @@ public record ObjectWriter(StatementContext context) {
     recordRemoval(object);
     new SchemaPreconditions(context).requireSchema(rename.newSchema());
     new DependentRewriter(context).prepareRename(rename);
-    context
-        .transaction()
-        .changeSchema(
-            new SchemaChange.RenameObject(
-                object.relationId(),
-                CatalogContents.Name.of(object),
-                new CatalogContents.Name(rename.newSchema(), rename.newName())));
+    SchemaChange change =
+        new SchemaChange.RenameObject(
+            object.relationId(),
+            CatalogContents.Name.of(object),
+            new CatalogContents.Name(rename.newSchema(), rename.newName()));
+    if (object instanceof RelationDescriptor.Table table
+        && !table.name().equals(rename.newName())) {
+      new SchemaWriter(context)
+          .renameTable(
+              table.descriptor(),
+              rename.newName(),
+              () -> context.transaction().changeSchema(change));
+    } else {
+      context.transaction().changeSchema(change);
+    }
     new DependentRewriter(context).followSequences(object);
   }
 

@@ -1,14 +1,18 @@
 package dev.convoy.server.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.RestoreState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.IndexBinder;
+import dev.convoy.parser.SqlParser;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.CommentKeys;
@@ -35,6 +39,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -346,9 +351,33 @@ public record SchemaWriter(StatementContext context) {
                 alter.newTable(), alter.uniqueIndexes().replacePredicate(index));
       }
     }
-    replacePredicates(Maps.transformValues(renamedPredicates, _ -> ""));
-    context.transaction().alterTable(alter.newTable());
-    replacePredicates(renamedPredicates);
+    runWithoutPredicates(
+        renamedPredicates, () -> context.transaction().alterTable(alter.newTable()));
+  }
+
+  /** Runs {@code rename}, and removes the table's name from the columns in index predicates. */
+  void renameTable(TableDescriptor table, String newName, Runnable rename) {
+    CatalogContents latest = context.transaction().readLatestSchema();
+    Map<Long, String> predicatesByIndexId = new TreeMap<>();
+    for (IndexState state : latest.listIndexes(table.tableId())) {
+      if (state.preventsRenameOf(table.name())) {
+        IndexDescriptor index = state.descriptor();
+        String sql =
+            SqlParser.renameColumns(requireNonNull(index.predicateSql()), UnaryOperator.identity());
+        // Raises 42P17 if the old name remains as a reference to the whole row.
+        var _ =
+            IndexBinder.listUsedOrdinals(
+                table.withName(table.schema(), newName), index.withPredicate(sql));
+        predicatesByIndexId.put(index.getIndexId(), sql);
+      }
+    }
+    runWithoutPredicates(predicatesByIndexId, rename);
+  }
+
+  private void runWithoutPredicates(Map<Long, String> newPredicatesByIndexId, Runnable rename) {
+    replacePredicates(Maps.transformValues(newPredicatesByIndexId, _ -> ""));
+    rename.run();
+    replacePredicates(newPredicatesByIndexId);
   }
 
   private void createIndexes(TableDescriptor table, List<IndexDescriptor> indexes) {
