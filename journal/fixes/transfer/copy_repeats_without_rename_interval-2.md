@@ -9,8 +9,8 @@ Found by independent test, interval-2. A regression of the fix of wire-13.
 **Fix.** Only another name, or a new version of a table's row type, repeats the copy at once. After any other new version, `TableCopier` reads the ranges with such columns again,
 each between two checks of the names, and compares their hashes with those of the loaded text. Comparing the names alone would have brought wire-13 back for schemas, sequences and roles.
 
-**Limit.** A wrong name passes only if the object had that name for the same rows in the first read, and is renamed and renamed back again within the second read of each such range (32 MB at most). No test shows this.
+A rename that is reverted within both reads is the subject of wire-13.
 
 **Test.** `SourceTransactionTest.continuesCopyIfReferencedObjectsKeepNames`, which failed first. `repeatsCopyIfReferencedObjectIsRenamed` covers the reverted renames. The three cases of the reproduction pass.
 
-**Cost.** A hash of the text of such tables and, after such a change, a second read over one connection. The reproduction's 2.5 million rows took 5.9 to 7.4 s. No copy uses a parallel plan on the source any more; not measured.
+**Cost.** A hash of the text of such tables and, after such a change, a second read over one connection. The reproduction's 2.5 million rows took 5.9 to 7.4 s.

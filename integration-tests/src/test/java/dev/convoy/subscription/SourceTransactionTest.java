@@ -196,6 +196,27 @@ class SourceTransactionTest {
     SourceServer.assertSameRows(source, convoy, "feed", "TABLE notes");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'target'::regrole | ALTER ROLE %s RENAME TO %s | 1
+          '{target=r/convoy}'::aclitem[] | ALTER ROLE %s RENAME TO %s | 1
+          'target.counter'::regclass | ALTER SCHEMA %s RENAME TO %s | 2
+          'target.target'::regclass | ALTER SEQUENCE target.%s RENAME TO %s | 3
+          """)
+  void repeatsCopyIfRenameIsRevertedWithinRead(String value, String renameFormat, int readCount)
+      throws Exception {
+    source.execute(
+        "CREATE SCHEMA target; CREATE SEQUENCE target.counter; CREATE SEQUENCE target.target; CREATE ROLE target");
+    RevertedRenames renames = new RevertedRenames(server, cluster);
+    renames.createSubscription(value);
+    renames.renameDuringReads(renameFormat, readCount);
+    SourceServer.assertSameRows(source, convoy, "feed", "SELECT link FROM notes");
+  }
+
   @Test
   void continuesCopyIfReferencedObjectsKeepNames() throws Exception {
     source.execute(

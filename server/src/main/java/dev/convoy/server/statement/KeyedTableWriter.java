@@ -158,6 +158,7 @@ public final class KeyedTableWriter {
         .loadRows(
             new SequenceInputStream(
                 new ByteArrayInputStream("\uFEFF".getBytes(StandardCharsets.UTF_8)), input),
-            RowSizeLimit.getLimit(context.settings()));
+            // With a higher limit, a longer row would raise 53200, which a subscriber retries.
+            Math.toIntExact(RowSizeLimit.getNodeLimit(context.settings())));
   }
 }

@@ -12,8 +12,6 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.HeapShare;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -157,13 +155,8 @@ final class ChangeApplier {
       SourceMessage.OversizedChange change, int byteCount, SourceMessage.Begin transaction) {
     Optional<Layout> layout = startChange(change.oid(), transaction);
     if (layout.isPresent()) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "row is too big for table \"%s\": its change has %d bytes of text, and this node decodes at most %d for a row"
-              .formatted(
-                  definitions.getTable(layout.get().relationId()).name(),
-                  byteCount,
-                  ChangeStream.MAX_ROW_TEXT_BYTES));
+      throw OversizedRows.createFailure(
+          definitions.getTable(layout.get().relationId()).name(), byteCount);
     }
   }
 

@@ -41,7 +41,7 @@ final class ChangeStream implements AutoCloseable {
 
   private final SourceConnection connection;
   private final PGReplicationStream stream;
-  private final List<String> publicationNames;
+  private final Subscription.Source source;
   private final int processId;
   private final Thread reader;
   private final BlockingQueue<List<SizedMessage>> chunks = new LinkedBlockingQueue<>();
@@ -49,6 +49,7 @@ final class ChangeStream implements AutoCloseable {
   private final Stopwatch statusAge = Stopwatch.createStarted();
   private volatile long confirmedLsn;
   private volatile @Nullable SqlException failure;
+  private volatile SourceMessage.@Nullable Begin lastReceivedBegin;
   private Iterator<SizedMessage> currentChunk = Collections.emptyIterator();
 
   record SizedMessage(SourceMessage message, int byteCount) {}
@@ -68,18 +69,14 @@ final class ChangeStream implements AutoCloseable {
 
   private ChangeStream(ReplicationSlot slot, long appliedLsn, long startLsn, long confirmedLsn) {
     this.confirmedLsn = confirmedLsn;
-    publicationNames = slot.source().publicationNames();
+    source = slot.source();
     slot.requireChangesFrom(appliedLsn);
     slot.terminateReader();
     connection = SourceConnection.open(slot.source(), true);
     try {
       processId = connection.getDriverConnection().getBackendPID();
       // The driver escapes no option.
-      String publications =
-          publicationNames.stream()
-              .map(SourceConnection::quoteName)
-              .collect(Collectors.joining(","))
-              .replace("'", "''");
+      String publications = formatPublicationNames(source).replace("'", "''");
       stream =
           connection
               .getDriverConnection()
@@ -106,7 +103,15 @@ final class ChangeStream implements AutoCloseable {
   }
 
   SubscriptionPosition.Commit identifyCommit(SourceMessage.Begin begin) {
-    return new SubscriptionPosition.Commit(begin.commitLsn(), begin.timeMillis(), publicationNames);
+    return new SubscriptionPosition.Commit(
+        begin.commitLsn(), begin.timeMillis(), source.publicationNames());
+  }
+
+  /** Returns the value of the option publication_names of pgoutput. */
+  static String formatPublicationNames(Subscription.Source source) {
+    return source.publicationNames().stream()
+        .map(SourceConnection::quoteName)
+        .collect(Collectors.joining(","));
   }
 
   int getProcessId() {
@@ -125,10 +130,7 @@ final class ChangeStream implements AutoCloseable {
   /** Returns null after {@code timeout}. */
   @Nullable SizedMessage pollMessage(Duration timeout) throws InterruptedException {
     if (!currentChunk.hasNext()) {
-      SqlException readFailure = failure;
-      if (readFailure != null) {
-        throw readFailure;
-      }
+      throwReadFailure();
       List<SizedMessage> chunk = chunks.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
       if (chunk == null) {
         return null;
@@ -139,6 +141,17 @@ final class ChangeStream implements AutoCloseable {
     return currentChunk.next();
   }
 
+  /** Raises the failure that has ended the reader, if any. */
+  void throwReadFailure() {
+    SqlException readFailure = failure;
+    SourceMessage.Begin transaction = lastReceivedBegin;
+    if (readFailure != null) {
+      throw transaction == null
+          ? readFailure
+          : new OversizedRows(source).convertStreamFailure(readFailure, transaction);
+    }
+  }
+
   /** A chunk that exceeds the queue's capacity is alone in it. */
   private static int getQueuedBytes(List<SizedMessage> chunk) {
     return Math.clamp(
@@ -146,21 +159,29 @@ final class ChangeStream implements AutoCloseable {
   }
 
   private void runReader(long startLsn) {
-    try (connection) {
+    try {
       readMessages(startLsn);
     } catch (SQLException | InterruptedException | RuntimeException | VirtualMachineError cause) {
       failure = convertReadFailure(cause);
+    } finally {
+      // A subscriber that finds the slot released must also find the failure.
+      closeConnection();
+    }
+  }
+
+  private void closeConnection() {
+    try {
+      connection.close();
+    } catch (SqlException _) {
+      // The failure that has ended the reader is the cause.
     }
   }
 
   /** Returns a permanent failure if the source cannot decode its own log. */
   static SqlException convertReadFailure(Throwable cause) {
     if (cause instanceof OutOfMemoryError) {
-      // The driver allocates a whole message at once, and does not report its size.
       return new SqlException(
-          SqlState.OUT_OF_MEMORY,
-          "out of memory while receiving a change; if this repeats, a row of the source is too big for this node: shorten it and refresh with copy_all = true, or raise --memory",
-          cause);
+          SqlState.OUT_OF_MEMORY, "out of memory while receiving a change", cause);
     }
     SqlException converted = SourceConnection.convertFailure(cause);
     return cause instanceof SQLException sourceFailure
@@ -184,7 +205,9 @@ final class ChangeStream implements AutoCloseable {
         chunkBytes += byteCount;
         SourceMessage message = SourceMessage.readFrom(input, MAX_ROW_TEXT_BYTES);
         isInTransaction = !(message instanceof SourceMessage.Commit);
-        if (message instanceof SourceMessage.Commit commit) {
+        if (message instanceof SourceMessage.Begin begin) {
+          lastReceivedBegin = begin;
+        } else if (message instanceof SourceMessage.Commit commit) {
           queuedLsn = commit.endLsn();
         }
         if (message != null) {

@@ -1,12 +1,15 @@
 package dev.convoy.server.subscription;
 
+import com.google.common.primitives.Longs;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the copied values of regclass and similar types. COPY prints the names in the latest
@@ -53,19 +56,28 @@ final class CopiedNames {
         UNION ALL SELECT oid, dictname::text, o.xmin::text, dictnamespace FROM referenced JOIN pg_ts_dict o USING (oid)
         UNION ALL SELECT oid, collname::text, o.xmin::text, collnamespace FROM referenced JOIN pg_collation o USING (oid)
         UNION ALL SELECT oid, '', '', oid FROM referenced JOIN pg_namespace USING (oid)
-        UNION ALL SELECT oid, rolname::text, o.%s::text, 0 FROM referenced JOIN %s o USING (oid))
-      SELECT (o.oid, name, n.oid, nspname)::text, concat(version, ':', n.xmin)
+        UNION ALL SELECT oid, rolname::text, %s::text, 0 FROM referenced JOIN %s o USING (oid))
+      SELECT (o.oid, name, n.oid, nspname)::text, version || concat(':', n.xmin)
       FROM object o LEFT JOIN pg_namespace n ON n.oid = schema_oid
       """;
 
-  private record ObjectVersion(String name, String version) {}
+  /** {@code version} is null for a role if the user cannot read pg_authid. */
+  record ObjectVersion(String name, @Nullable String version) {}
 
   private final SourceConnection latestConnection;
+  private final String versionsSql;
   private final Set<Long> referencedOids = ConcurrentHashMap.newKeySet();
 
   /** {@code latestConnection} is outside a transaction. */
   CopiedNames(SourceConnection latestConnection) {
     this.latestConnection = latestConnection;
+    // pg_roles has no xmin.
+    versionsSql =
+        latestConnection
+                .queryTexts("SELECT has_table_privilege('pg_authid', 'SELECT')")
+                .contains("t")
+            ? VERSIONS.formatted("o.xmin", "pg_authid")
+            : VERSIONS.formatted("NULL", "pg_roles");
   }
 
   static boolean isPrintedBy(PublishedTable table) {
@@ -74,44 +86,55 @@ final class CopiedNames {
 
   /** Records the OIDs in the result of {@code rowsSql}. Several threads call it. */
   void addReferences(SourceConnection snapshotConnection, PublishedTable table, String rowsSql) {
+    referencedOids.addAll(readReferences(snapshotConnection, table, rowsSql));
+  }
+
+  static List<Long> readReferences(
+      SourceConnection snapshotConnection, PublishedTable table, String rowsSql) {
     String[] columnNames =
         table.attributes().stream()
             .filter(StreamedNames::isPrintedBy)
             .map(PublishedTable.Attribute::name)
             .toArray(String[]::new);
     if (columnNames.length == 0) {
-      return;
+      return List.of();
     }
     List<String> queries =
         snapshotConnection.queryTexts(REFERENCE_QUERIES, table.oid(), columnNames);
-    snapshotConnection
+    return snapshotConnection
         .queryScript(
             "WITH copied_rows AS NOT MATERIALIZED (%s) SELECT oid FROM (%s) referenced (oid) WHERE oid <> 0"
                 .formatted(rowsSql, String.join(" UNION ", queries)))
-        .forEach(oid -> referencedOids.add(Long.valueOf(oid)));
+        .stream()
+        .map(Long::valueOf)
+        .toList();
   }
 
   /**
    * Call after the rows were copied. Raises 40001, which repeats the copy, after a rename or drop.
-   * Returns whether a catalog row has a new version, as after a GRANT or a reverted rename.
+   * Returns whether a rename may have been reverted, which the catalog cannot tell from a GRANT.
    */
   boolean requireSameNames(SourceConnection snapshotConnection) {
     if (referencedOids.isEmpty()) {
       return false;
     }
-    // pg_roles has no xmin, so it does not show a rename that was reverted.
-    String sql =
-        latestConnection
-                .queryTexts("SELECT has_table_privilege('pg_authid', 'SELECT')")
-                .contains("t")
-            ? VERSIONS.formatted("xmin", "pg_authid")
-            : VERSIONS.formatted("rolname", "pg_roles");
-    Set<ObjectVersion> expected = readVersions(snapshotConnection, sql);
-    Set<ObjectVersion> latest = readVersions(latestConnection, sql);
+    Set<ObjectVersion> latest = readLatestVersions(referencedOids);
+    return !requireSnapshotNames(snapshotConnection, referencedOids, latest).equals(latest)
+        || latest.stream().anyMatch(object -> object.version() == null);
+  }
+
+  /** Returns the versions in the snapshot. Raises 40001 unless {@code latest} has their names. */
+  Set<ObjectVersion> requireSnapshotNames(
+      SourceConnection snapshotConnection, Collection<Long> oids, Set<ObjectVersion> latest) {
+    Set<ObjectVersion> expected = readVersions(snapshotConnection, oids);
     if (!collectNames(expected).equals(collectNames(latest))) {
       throw createRenameFailure();
     }
-    return !expected.equals(latest);
+    return expected;
+  }
+
+  Set<ObjectVersion> readLatestVersions(Collection<Long> oids) {
+    return readVersions(latestConnection, oids);
   }
 
   static SqlException createRenameFailure() {
@@ -120,11 +143,12 @@ final class CopiedNames {
         "an object that a value of regclass or a similar type names was renamed, altered or dropped during the copy");
   }
 
-  private Set<ObjectVersion> readVersions(SourceConnection connection, String sql) {
-    long[] oids = referencedOids.stream().mapToLong(Long::longValue).toArray();
+  private Set<ObjectVersion> readVersions(SourceConnection connection, Collection<Long> oids) {
     return Set.copyOf(
         connection.queryRows(
-            sql, row -> new ObjectVersion(row.getString(1), row.getString(2)), oids));
+            versionsSql,
+            row -> new ObjectVersion(row.getString(1), row.getString(2)),
+            Longs.toArray(oids)));
   }
 
   private static Set<String> collectNames(Set<ObjectVersion> versions) {

@@ -172,6 +172,7 @@ record SubscriberAttempt(
       sampleAge.reset().start();
       progress.recordSourceLsn(connection.readFlushedLsn());
       if (!getSlot().isReadBy(stream.getProcessId())) {
+        stream.throwReadFailure();
         throw new SqlException(
             SqlState.CONNECTION_FAILURE, "the source has ended the replication connection");
       }

@@ -1,9 +1,8 @@
 package dev.convoy.server.subscription;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.types.SqlException;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,13 +37,16 @@ record TableCopier(
   private static final int CONNECTION_COUNT = 4;
   private static final int PAGES_PER_RANGE = 4096;
 
+  /** How many consecutive reads of one verification may overlap a change of a referenced object. */
+  private static final int MAX_OVERLAP_COUNT = 200;
+
   /** Stores rows in the text format of COPY, and returns their count. Several threads call it. */
   interface RowLoader {
     long loadRows(InputStream input) throws IOException;
   }
 
   private interface RangeReader {
-    void readRange(Range range, InputStream input) throws IOException;
+    void readRange(SourceConnection connection, Range range) throws SQLException, IOException;
   }
 
   private record Range(
@@ -51,8 +54,25 @@ record TableCopier(
       PublishedTable.Heap heap,
       String heapName,
       long heapBytes,
-      String rowsSql,
-      RowLoader loader) {}
+      long startPage,
+      long endPage,
+      RowLoader loader) {
+    String formatQuery() {
+      return formatQuery(startPage, endPage);
+    }
+
+    String formatQuery(long queryStartPage, long queryEndPage) {
+      return "SELECT %s FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)' AND (%s)"
+          .formatted(
+              table.listColumnNames().stream()
+                  .map(SourceConnection::quoteName)
+                  .collect(Collectors.joining(", ")),
+              heapName,
+              queryStartPage,
+              queryEndPage,
+              heap.rowFilter());
+    }
+  }
 
   /** {@code connection} has imported the snapshot. No thread outlives the call. */
   void copyTables(SourceConnection connection, Map<PublishedTable, RowLoader> loaders)
@@ -72,44 +92,76 @@ record TableCopier(
     int namesEndIndex =
         Lists.transform(ranges, range -> CopiedNames.isPrintedBy(range.table())).lastIndexOf(true)
             + 1;
-    Map<Range, HashCode> hashesByRange = new ConcurrentHashMap<>();
-    RangeReader loader = (range, input) -> loadRange(range, input, hashesByRange);
+    Map<Range, Long> hashesByRange = new ConcurrentHashMap<>();
+    RangeReader loader = (reader, range) -> loadRange(reader, range, hashesByRange);
     copyInParallel(new ConcurrentLinkedQueue<>(ranges.subList(0, namesEndIndex)), loader);
     if (names.requireSameNames(connection)) {
-      verifyRanges(connection, hashesByRange);
+      copyRanges(
+          new ArrayDeque<>(hashesByRange.keySet()),
+          (reader, range) -> {
+            if (computeExpectedHash(reader, range) != requireNonNull(hashesByRange.get(range))) {
+              throw CopiedNames.createRenameFailure();
+            }
+          });
     }
     copyInParallel(
         new ConcurrentLinkedQueue<>(ranges.subList(namesEndIndex, ranges.size())), loader);
   }
 
   /** Adds the hash of the text to {@code hashesByRange} if that text has names of objects. */
-  private void loadRange(Range range, InputStream input, Map<Range, HashCode> hashesByRange)
-      throws IOException {
+  private void loadRange(SourceConnection connection, Range range, Map<Range, Long> hashesByRange)
+      throws SQLException, IOException {
+    names.addReferences(connection, range.table(), range.formatQuery());
+    InputStream input = openCopy(connection, range.formatQuery());
     if (CopiedNames.isPrintedBy(range.table())) {
-      HashingInputStream hashingInput = new HashingInputStream(Hashing.sha256(), input);
+      RowHashingInputStream hashingInput = new RowHashingInputStream(input);
       progress.finishRange(range.loader().loadRows(hashingInput));
-      hashesByRange.put(range, hashingInput.hash());
+      hashesByRange.put(range, hashingInput.getHashSum());
     } else {
       progress.finishRange(range.loader().loadRows(input));
     }
   }
 
   /**
-   * Reads each range again between two checks of the names. Its text differs from the loaded text
-   * only if an object had another name during one of the two reads.
+   * Returns the hash of the text of {@code range} with the names of the snapshot. A read counts
+   * only if the objects that it names have the same versions before and after it. Otherwise it is
+   * repeated with half of its pages.
    */
-  private void verifyRanges(SourceConnection connection, Map<Range, HashCode> hashesByRange) {
-    copyRanges(
-        new ArrayDeque<>(hashesByRange.keySet()),
-        (range, input) -> {
-          var _ = names.requireSameNames(connection);
-          HashingInputStream hashingInput = new HashingInputStream(Hashing.sha256(), input);
-          hashingInput.transferTo(OutputStream.nullOutputStream());
-          var _ = names.requireSameNames(connection);
-          if (!hashingInput.hash().equals(hashesByRange.get(range))) {
-            throw CopiedNames.createRenameFailure();
-          }
-        });
+  private long computeExpectedHash(SourceConnection connection, Range range)
+      throws SQLException, IOException {
+    long hashSum = 0;
+    long pageCount = range.endPage() - range.startPage();
+    int overlapCount = 0;
+    connection.executeSql("SAVEPOINT catalog_unlocked");
+    for (long page = range.startPage(); page < range.endPage(); ) {
+      pageCount = Math.clamp(pageCount, 1, range.endPage() - page);
+      String rowsSql = range.formatQuery(page, page + pageCount);
+      List<Long> oids = CopiedNames.readReferences(connection, range.table(), rowsSql);
+      Set<CopiedNames.ObjectVersion> versions = names.readLatestVersions(oids);
+      // This acquires locks on the catalog, at which the backend discards its outdated names.
+      var _ = names.requireSnapshotNames(connection, oids, versions);
+      RowHashingInputStream input = new RowHashingInputStream(openCopy(connection, rowsSql));
+      input.transferTo(OutputStream.nullOutputStream());
+      if (names.readLatestVersions(oids).equals(versions)) {
+        hashSum += input.getHashSum();
+        page += pageCount;
+        pageCount *= 2;
+        overlapCount = 0;
+      } else if (++overlapCount < MAX_OVERLAP_COUNT) {
+        pageCount /= 2;
+      } else {
+        throw CopiedNames.createRenameFailure();
+      }
+      connection.executeSql("ROLLBACK TO catalog_unlocked");
+    }
+    connection.executeSql("RELEASE catalog_unlocked");
+    return hashSum;
+  }
+
+  private static InputStream openCopy(SourceConnection connection, String rowsSql)
+      throws SQLException {
+    return new PGCopyInputStream(
+        connection.getDriverConnection(), "COPY (" + rowsSql + ") TO STDOUT");
   }
 
   private void copyInParallel(Queue<Range> ranges, RangeReader reader) throws InterruptedException {
@@ -136,14 +188,11 @@ record TableCopier(
       PublishedTable table,
       PublishedTable.Heap heap,
       RowLoader loader) {
-    String columns =
-        table.listColumnNames().stream()
-            .map(SourceConnection::quoteName)
-            .collect(Collectors.joining(", "));
     return connection.queryRows(
         """
-        SELECT oid::regclass::text, generate_series(0, size / current_setting('block_size')::int, ?), size
-        FROM pg_class, coalesce(pg_relation_size(oid), 0) size WHERE oid = ?
+        SELECT oid::regclass::text, generate_series(0, page_count, ?), size, page_count
+        FROM pg_class, coalesce(pg_relation_size(oid), 0) size,
+          int8div(size, current_setting('block_size')::int) page_count WHERE oid = ?
         """,
         row ->
             new Range(
@@ -151,26 +200,20 @@ record TableCopier(
                 heap,
                 row.getString(1),
                 row.getLong(3),
-                "SELECT %s FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)' AND (%s)"
-                    .formatted(
-                        columns,
-                        row.getString(1),
-                        row.getLong(2),
-                        row.getLong(2) + PAGES_PER_RANGE,
-                        heap.rowFilter()),
+                row.getLong(2),
+                Math.min(row.getLong(2) + PAGES_PER_RANGE, row.getLong(4) + 1),
                 loader),
         PAGES_PER_RANGE,
         heap.oid());
   }
 
   private void copyRanges(Queue<Range> ranges, RangeReader reader) {
+    Range range = ranges.poll();
     try (SourceConnection connection = SourceConnection.open(source, false)) {
       connection.importSnapshot(snapshot);
-      // Each read of a range must return its rows in the same order.
-      connection.executeSql(
-          "SET max_parallel_workers_per_gather = 0; SET synchronize_seqscans = off; SAVEPOINT unlocked");
+      connection.executeSql("SAVEPOINT unlocked");
       long lockedOid = 0;
-      for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
+      for (; range != null; range = ranges.poll()) {
         if (range.heap().oid() != lockedOid) {
           // The source's DDL need not wait for the lock of a heap that has been read.
           connection.executeSql("ROLLBACK TO unlocked");
@@ -178,12 +221,19 @@ record TableCopier(
         }
         lockHeap(connection, range);
         requireSameColumns(connection, range);
-        names.addReferences(connection, range.table(), range.rowsSql());
-        String sql = "COPY (" + range.rowsSql() + ") TO STDOUT";
-        reader.readRange(range, new PGCopyInputStream(connection.getDriverConnection(), sql));
+        reader.readRange(connection, range);
       }
-    } catch (SQLException | IOException failure) {
-      throw SourceConnection.convertFailure(failure);
+    } catch (SQLException | IOException | SqlException | OutOfMemoryError cause) {
+      // The connection is closed. Otherwise the measurement could queue behind DDL that waits for
+      // it.
+      SqlException failure =
+          cause instanceof SqlException converted
+              ? converted
+              : SourceConnection.convertFailure(cause);
+      throw range == null
+          ? failure
+          : new OversizedRows(source)
+              .convertCopyFailure(failure, snapshot, range.heapName(), range.formatQuery());
     }
   }
 
