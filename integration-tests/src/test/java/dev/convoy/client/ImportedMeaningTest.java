@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the import of a dump leaves out does not change the meaning of what it keeps. */
@@ -321,6 +322,74 @@ final class ImportedMeaningTest {
             client.queryRows(
                 "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind IN ('function', 'check')"))
         .containsExactlyInAnyOrder("add_tax(numeric)", "bills");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) = 1 FROM kept.users WHERE email = 'a@example.com'",
+        "SELECT total > 0 FROM kept.users",
+        "SELECT row_to_json(u)::text > '' FROM kept.users u",
+        "SELECT users::text > '' FROM kept.users",
+        "SELECT count(*) = 1 FROM (SELECT DISTINCT * FROM kept.users) d",
+        "SELECT b = 'a@example.com' FROM kept.users u (a, b)"
+      })
+  void omitsTheCallersOfAFunctionThatUsesAChangedColumn(String body) throws Exception {
+    CommandResult result =
+        importDump(
+            """
+            CREATE FUNCTION kept.is_allowed(total integer) RETURNS boolean LANGUAGE sql AS 'SELECT NOT kept.is_blocked(1)';
+            CREATE FUNCTION kept.is_blocked(integer) RETURNS boolean LANGUAGE sql AS $$%s$$;
+            CREATE FUNCTION kept.count_users() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) * 2 FROM kept.users u WHERE u.id > 0';
+            CREATE TABLE kept.users (
+                id integer,
+                email public.citext,
+                total integer GENERATED ALWAYS AS ((id * 2)) STORED
+            );
+            CREATE TABLE kept.bills (
+                is_open boolean DEFAULT kept.is_allowed(1)
+            );
+            CREATE VIEW kept.permissions AS SELECT kept.is_allowed(1) AS is_allowed;
+            CREATE VIEW kept.user_count AS SELECT kept.count_users() AS n;
+            INSERT INTO kept.users (id, email) VALUES (1, 'A@example.com');
+            ALTER TABLE kept.bills ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY allowed ON kept.bills USING (kept.is_allowed(1));
+            """
+                .formatted(body),
+            "--text=email",
+            "--omit-generated-columns");
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(result.output()).contains("hides all of its rows", "kept.bills.is_open: DEFAULT");
+    assertThat(
+            client.queryRows(
+                "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind IN ('function', 'view')"))
+        .containsExactlyInAnyOrder("count_users()", "user_count");
+    assertThat(client.queryValue("SELECT count(*) FROM pg_policies WHERE schemaname = 'kept'"))
+        .isEqualTo("0");
+    assertThat(client.queryValue("TABLE kept.user_count")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/, a / b", "=, (a IN (b))::integer"})
+  void omitsAFunctionThatMayUseAnOmittedOperator(String symbol, String body) throws Exception {
+    CommandResult result =
+        importDump(
+            TABLE
+                + """
+                CREATE FUNCTION kept.combine(a numeric, b integer) RETURNS numeric LANGUAGE sql AS 'SELECT %s';
+                CREATE FUNCTION kept.add(a numeric, b integer) RETURNS numeric LANGUAGE sql AS 'SELECT a + b';
+                CREATE OPERATOR public.%s (
+                    FUNCTION = kept.add,
+                    LEFTARG = numeric,
+                    RIGHTARG = integer
+                );
+                CREATE VIEW kept.combined AS SELECT kept.combine(10, 3) AS n;
+                CREATE VIEW kept.built_in AS SELECT (10 / 2) = 5 AS is_equal;
+                """
+                    .formatted(body, symbol));
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept'"))
+        .containsExactlyInAnyOrder("bills", "add(numeric,int4)", "built_in");
   }
 
   private CommandResult importDump(String dump, String... options) throws IOException {

@@ -203,7 +203,7 @@ public final class DefaultCollationRewriter {
     return dependencesOnArguments.getOrDefault(function, false);
   }
 
-  private static @Nullable StringContext findQuotedBody(CreateFunctionContext function) {
+  static @Nullable StringContext findQuotedBody(CreateFunctionContext function) {
     return function.functionOption().stream()
         .filter(option -> option.AS() != null)
         .map(FunctionOptionContext::string)

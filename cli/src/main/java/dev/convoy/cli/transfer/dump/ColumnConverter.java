@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the type and the constraints of each dumped column.
@@ -22,7 +23,6 @@ import java.util.regex.Pattern;
 record ColumnConverter(
     Client client,
     List<String> textColumnNames,
-    DumpedViews views,
     DumpedSequences sequences,
     DumpedObjects objects,
     DumpedCollation defaultCollation,
@@ -41,9 +41,21 @@ record ColumnConverter(
       compilePattern(
           "((?:'[^']*+')++|NULL)(?:::" + DumpSyntax.QUALIFIED_NAME + "[a-z ]*(?:\\[])?)?");
 
+  /** Returns whether {@code column} keeps its type and its collation. */
+  boolean keepsColumn(DumpedTable.Column column) throws SQLException {
+    return findStoredType(column.type()).isPresent() && isSupported(column.collation());
+  }
+
+  private static boolean isSupported(@Nullable String collation) {
+    return TypeMapping.isUnicodeCollation(collation) || TypeMapping.isSupportedCollation(collation);
+  }
+
   TableColumn convertColumn(String table, DumpedTable.Column column) throws SQLException {
     String label = table + "." + column.name();
-    Optional<String> storedType = findStoredType(label, column.type());
+    Optional<String> storedType = findStoredType(column.type());
+    if (!storedType.orElse(column.type()).equals(column.type())) {
+      report.addWriteDifference(label + ": the precision of " + column.type());
+    }
     String collation =
         column.collation() == null
                 && defaultCollation.keepsUnicode()
@@ -53,7 +65,7 @@ record ColumnConverter(
     boolean isUnicode = TypeMapping.isUnicodeCollation(collation);
     if (storedType.isEmpty()) {
       convertToText(table, column, "the type " + column.type());
-    } else if (!isUnicode && !TypeMapping.isSupportedCollation(collation)) {
+    } else if (!isSupported(collation)) {
       convertToText(table, column, "COLLATE " + collation);
     }
     String constraints =
@@ -98,18 +110,12 @@ record ColumnConverter(
   }
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */
-  private Optional<String> findStoredType(String label, String type) throws SQLException {
-    Optional<String> stored =
-        TypeMapping.findStoredType(type, isValid("NULL::" + type + " WHERE false"));
-    if (!stored.orElse(type).equals(type)) {
-      report.addWriteDifference(label + ": the precision of " + type);
-    }
-    return stored;
+  private Optional<String> findStoredType(String type) throws SQLException {
+    return TypeMapping.findStoredType(type, isValid("NULL::" + type + " WHERE false"));
   }
 
   private void convertToText(String table, DumpedTable.Column column, String lostProperty) {
     String label = table + "." + column.name();
-    views.addChangedColumn(table, column.name());
     if (TypeMapping.isTextEquivalent(column.type())
         || textColumnNames.stream()
             .anyMatch(

@@ -138,14 +138,7 @@ public final class DumpImporter {
     views = new DumpedViews(namespaces, objects, policies);
     converter =
         new ColumnConverter(
-            client,
-            textColumnNames,
-            views,
-            sequences,
-            objects,
-            collation,
-            report,
-            new ArrayList<>());
+            client, textColumnNames, sequences, objects, collation, report, new ArrayList<>());
     this.path = path;
     this.client = client;
   }
@@ -182,6 +175,8 @@ public final class DumpImporter {
     }
     try {
       objects.createObjects(domains, views, report);
+      recordChangedColumns();
+      objects.omitUsersOfChangedColumns(domains, views, report);
       for (DumpedTable table : definitions.values()) {
         convertTable(table);
       }
@@ -206,7 +201,7 @@ public final class DumpImporter {
     policies.enableRowSecurity(client);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
     objects.printOmissions();
-    objects.reportChangedFunctions(views, tables.keySet());
+    objects.reportInvalidFunctions();
     for (ColumnConverter.DeferredDefault deferred : converter.deferredDefaults()) {
       addDefault(deferred);
     }
@@ -464,7 +459,9 @@ public final class DumpImporter {
                 .formatted(matcher.group(3), matcher.group(2)));
       }
     }
-    if (objects.collectOmittedCast(sql) || WRITE_DEFINITION.matcher(sql).matches()) {
+    if (objects.collectOmittedCast(sql)
+        || objects.collectOmittedOperator(sql)
+        || WRITE_DEFINITION.matcher(sql).matches()) {
       report.addWriteDifference(sql);
     } else {
       printOmission(sql);
@@ -517,6 +514,16 @@ public final class DumpImporter {
                     label, "ALTER TABLE " + TableLabel.qualifyName(label) + " ADD " + constraint));
   }
 
+  private void recordChangedColumns() throws SQLException {
+    for (DumpedTable table : definitions.values()) {
+      for (DumpedTable.Column column : table.columns()) {
+        if (column.isGenerated() || !converter.keepsColumn(domains.expandColumn(column))) {
+          views.addChangedColumn(table.name(), column.name());
+        }
+      }
+    }
+  }
+
   private void convertTable(DumpedTable table) throws SQLException {
     table.columns().stream()
         .filter(DumpedTable.Column::isGenerated)
@@ -535,7 +542,6 @@ public final class DumpImporter {
   }
 
   private void omitGeneratedColumn(String table, String column) {
-    views.addChangedColumn(table, column);
     if (options.omitsGeneratedColumns) {
       printOmission(table + ": the generated column " + column);
     } else {

@@ -2,13 +2,15 @@ package dev.convoy.cli.transfer.dump;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Tells the user how the imported database differs from the dumped one. */
 final class DumpReport {
   private static final int MAX_DESCRIPTION_LENGTH = 200;
 
-  private final List<String> refusals = new ArrayList<>();
+  private final Set<String> refusals = new LinkedHashSet<>();
   private final List<String> writeDifferences = new ArrayList<>();
 
   /** Prints an omission that changes the result of no statement that succeeds in both systems. */

@@ -73,6 +73,8 @@ final class DumpedObjects {
   /** Matches a conversion to the target type of each cast that is left out, unless of a literal. */
   private final List<Pattern> omittedCasts = new ArrayList<>();
 
+  private final OmittedOperators omittedOperators = new OmittedOperators();
+
   private CallQualifier qualifier = new CallQualifier(Set.of());
 
   DumpedObjects(Client client, DumpedCollation collation) {
@@ -118,6 +120,11 @@ final class DumpedObjects {
                   .formatted(DumpSyntax.NAME, Pattern.quote(cast.group(2)))));
     }
     return cast.matches();
+  }
+
+  /** Returns false unless {@code sql} creates an operator, whose uses a built-in one could take. */
+  boolean collectOmittedOperator(String sql) {
+    return omittedOperators.collectStatement(sql);
   }
 
   /** Call it before {@link #createObjects} if the dump is written for an empty search path. */
@@ -178,6 +185,33 @@ final class DumpedObjects {
         failures.put(definition, DumpedViews.PARENT_ONLY_REASON);
       }
     }
+    createRemainingObjects(replacedDomains, report);
+  }
+
+  /**
+   * Leaves out the functions that may use a changed column, and their callers. Which columns change
+   * is known only after {@link #createObjects}, since it depends on the types.
+   */
+  void omitUsersOfChangedColumns(
+      DumpedDomains replacedDomains, DumpedViews views, DumpReport report) throws SQLException {
+    int failureCount = failures.size();
+    for (Definition definition : definitionsBySql.values()) {
+      if (definition.isFunction()) {
+        views
+            .findChangedColumn(definition.formatCreation("CREATE", definition.name()))
+            .ifPresent(
+                column ->
+                    failures.putIfAbsent(
+                        definition, "it may use " + column + ", which the import has changed"));
+      }
+    }
+    if (failures.size() > failureCount) {
+      createRemainingObjects(replacedDomains, report);
+    }
+  }
+
+  private void createRemainingObjects(DumpedDomains replacedDomains, DumpReport report)
+      throws SQLException {
     client.execute("SET check_function_bodies = off");
     List<Definition> conflicts = new ArrayList<>();
     // A quoted body can precede the function that it calls, so a failure can require another pass.
@@ -201,12 +235,12 @@ final class DumpedObjects {
                   definition.schema(),
                   definition.name()));
     }
-    definitionsBySql.forEach(
-        (sql, definition) -> {
-          if (failures.containsKey(definition) && replacedDomains.collectStatement(sql)) {
-            failures.remove(definition);
-          }
-        });
+    for (String sql : List.copyOf(definitionsBySql.keySet())) {
+      if (failures.containsKey(definitionsBySql.get(sql))
+          && replacedDomains.collectStatement(sql)) {
+        failures.remove(definitionsBySql.remove(sql));
+      }
+    }
   }
 
   /** Returns whether {@code definition} is left out because of a function that it calls. */
@@ -250,6 +284,7 @@ final class DumpedObjects {
           && !collationFailures.contains(function)
           && (!tryOmitCaller(function) || bindsNoOmittedCall(function))
           && !usesOmittedCast(function.restSql())
+          && !omittedOperators.mayBeUsedBy(function.restSql())
           && !views.readsParentOnly(function.restSql())
           && !views.namesChangedTable(function.restSql())
           && client.tryExecute(function.formatCreation("CREATE", function.name())).isEmpty()) {
@@ -272,6 +307,9 @@ final class DumpedObjects {
     // The definition of a domain begins with AS and its base type.
     if (usesOmittedCast(sql.replaceFirst("^ AS ", ""))) {
       return Optional.of("it may use a cast that is left out");
+    }
+    if (caller != null && caller.isFunction() && omittedOperators.mayBeUsedBy(sql)) {
+      return Optional.of("it may use an operator that is left out");
     }
     return listOmittedCalls(sql, caller).stream()
         .findFirst()
@@ -421,7 +459,7 @@ final class DumpedObjects {
   }
 
   /** Call it once the tables and views exist. */
-  void reportChangedFunctions(DumpedViews views, Set<String> tables) throws SQLException {
+  void reportInvalidFunctions() throws SQLException {
     for (Definition function : created) {
       if (function.kind().equals("FUNCTION")) {
         String name = function.schema() + "." + function.name();
@@ -430,11 +468,6 @@ final class DumpedObjects {
             .ifPresent(
                 failure ->
                     System.out.println("Calls of the function " + name + " will fail: " + failure));
-        if (tables.stream()
-            .anyMatch(table -> views.namesChangedColumn(table, function.restSql()))) {
-          System.out.println(
-              "The function " + name + " may read a column that the import has changed.");
-        }
       }
     }
   }

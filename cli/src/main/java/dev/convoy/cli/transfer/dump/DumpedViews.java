@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
+import dev.convoy.parser.PositionalReads;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -18,6 +19,7 @@ import dev.convoy.types.SqlException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -190,6 +192,22 @@ final class DumpedViews {
     List<String> words = listWords(sql);
     return changedColumnsByTable.keySet().stream()
         .anyMatch(table -> words.contains(TableLabel.parse(table).name()));
+  }
+
+  /** Returns a changed column that the function of {@code creationSql} may read or write. */
+  Optional<String> findChangedColumn(String creationSql) {
+    List<String> words = listWords(creationSql);
+    return changedColumnsByTable.entrySet().stream()
+        .filter(table -> words.contains(TableLabel.parse(table.getKey()).name()))
+        .flatMap(
+            table ->
+                table.getValue().stream()
+                    .filter(
+                        column ->
+                            words.contains(column)
+                                || PositionalReads.mayUseUnnamedColumn(creationSql))
+                    .map(column -> table.getKey() + "." + column))
+        .min(Comparator.naturalOrder());
   }
 
   private static String getLabel(@Nullable String schema, String name) {
