@@ -46,7 +46,7 @@ final class Block {
    */
   boolean isInAggregate;
 
-  /** Whether this is a SELECT without FROM, or the rows of VALUES are being bound. */
+  /** Whether this is a SELECT without FROM or a call in FROM, or VALUES is being bound. */
   boolean lacksFromClause;
 
   /** The failure to raise if a set-returning call gives such a SELECT several rows. */

@@ -338,6 +338,7 @@ final class FromBinder {
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {
     Term.FunctionCall call = function.call();
+    functionScope.block().lacksFromClause = true;
     Relation inlined = new FunctionInliner(functionScope).tryBindTable(function);
     if (inlined != null) {
       return inlined;

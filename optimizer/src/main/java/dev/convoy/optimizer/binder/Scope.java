@@ -54,9 +54,7 @@ record Scope(
     return new Scope(context, parent, block, namespace, entries, arguments);
   }
 
-  /**
-   * Returns whether this is VALUES or a SELECT without FROM that no outer row or function repeats.
-   */
+  /** Returns whether this block has no input rows, and no outer row or function repeats it. */
   boolean isEvaluatedOnce() {
     return block.lacksFromClause && arguments == null && (parent == null || parent.lacksColumns());
   }

@@ -142,7 +142,7 @@ final class VolatileSubqueries {
           SqlException.createUnsupported(
               "a volatile call in a nested uncorrelated subquery of function "
                   + invocation.function().functionName()
-                  + " outside VALUES or a SELECT of one row without FROM");
+                  + " outside VALUES, FROM or a SELECT of one row without FROM");
       if (!caller.isEvaluatedOnce()) {
         throw failure;
       }
