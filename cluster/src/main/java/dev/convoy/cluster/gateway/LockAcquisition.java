@@ -100,22 +100,18 @@ final class LockAcquisition {
       if (blockers.isEmpty() && unconfirmedEpochs.isEmpty()) {
         return;
       }
-      if (silenceChecks.tryAcquire()) {
-        Set<Long> epochs = new HashSet<>(unconfirmedEpochs);
-        blockers.forEach(blocker -> epochs.add(blocker.transaction().epoch()));
-        List<Long> endedEpochs = awaitReply(client.endSilentEpochs(epochs));
-        if (!endedEpochs.isEmpty()) {
-          endedEpochs.forEach(unconfirmedEpochs::remove);
+      LockRequest polledRequest = request;
+      if (!hasBeenBlocked && !isNoWait && blockers.size() >= LONG_QUEUE_LENGTH) {
+        // The first poll has no permit, so it omits the scans and messages for a long queue.
+        reportBlockers(blockers);
+      } else {
+        Set<LockRequest> waitingBlockers = client.getTable().findWaitingBlockers(request, blockers);
+        if (silenceChecks.tryAcquire() && tryEndSilentEpochs(blockers, waitingBlockers)) {
           continue;
         }
-      }
-      LockRequest polledRequest = request;
-      if (!blockers.isEmpty()) {
-        // The first poll has no permit, so it omits the expensive probes of a long queue.
-        boolean sendsProbes = hasBeenBlocked || blockers.size() < LONG_QUEUE_LENGTH;
-        reportBlockers(blockers);
-        if (sendsProbes) {
-          breakDeadlock(blockers);
+        if (!blockers.isEmpty()) {
+          reportBlockers(blockers);
+          breakDeadlock(blockers, waitingBlockers);
         }
       }
       awaitReply(Futures.delay(backoffMillis));
@@ -124,6 +120,20 @@ final class LockAcquisition {
         awaitPoll(blockers);
       }
     }
+  }
+
+  /**
+   * Returns whether an epoch that delays the request has ended. A silent node keeps its epoch while
+   * it has only {@code waitingBlockers}, or while its confirmation is not yet needed.
+   */
+  private boolean tryEndSilentEpochs(List<LockRequest> blockers, Set<LockRequest> waitingBlockers) {
+    Set<Long> epochs = new HashSet<>(LockClient.arePredecessors(blockers) ? Set.of() : unconfirmedEpochs);
+    blockers.stream()
+        .filter(blocker -> !waitingBlockers.contains(blocker))
+        .forEach(blocker -> epochs.add(blocker.transaction().epoch()));
+    List<Long> endedEpochs = awaitReply(client.endSilentEpochs(epochs));
+    endedEpochs.forEach(unconfirmedEpochs::remove);
+    return !endedEpochs.isEmpty();
   }
 
   /** A deadlock probe that arrives meanwhile is kept until the next poll. */
@@ -184,8 +194,7 @@ final class LockAcquisition {
             request.lock(), blockers.stream().map(LockRequest::transaction).distinct().toList()));
   }
 
-  private void breakDeadlock(List<LockRequest> blockers) {
-    Set<LockRequest> waitingBlockers = client.getTable().findWaitingBlockers(request, blockers);
+  private void breakDeadlock(List<LockRequest> blockers, Set<LockRequest> waitingBlockers) {
     switch (gateway
         .getDeadlockBreaker()
         .reportTableWait(request, firstRequestNumber, blockers, waitingBlockers, startNanos)) {

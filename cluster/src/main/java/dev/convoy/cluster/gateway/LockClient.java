@@ -128,7 +128,7 @@ final class LockClient {
    * permit, or once its last predecessor is released. The caller cancels it if it stops waiting.
    */
   CompletableFuture<?> requestPoll(long relationId, List<LockRequest> blockers) {
-    if (blockers.isEmpty() || blockers.getLast().lock().mode().isLocal()) {
+    if (!arePredecessors(blockers)) {
       return confirmationPolls.requestPermit(relationId, blockers.size());
     }
     CompletableFuture<Void> permit = predecessorPolls.requestPermit(relationId, blockers.size());
@@ -136,6 +136,11 @@ final class LockClient {
         CompletableFuture.anyOf(permit, table.getReleaseFuture(blockers.getLast()));
     var _ = poll.whenComplete((_, _) -> permit.cancel(false));
     return poll;
+  }
+
+  /** Returns whether {@code blockers} are logged requests, and not the result of confirmations. */
+  static boolean arePredecessors(List<LockRequest> blockers) {
+    return !blockers.isEmpty() && !blockers.getLast().lock().mode().isLocal();
   }
 
   /** See {@link NodeLockTable#confirmRequest}. The result is empty if the node gives no answer. */
@@ -179,7 +184,7 @@ final class LockClient {
     }
     LockRequest request = confirmation.request();
     boolean isCurrent =
-        table.getIndex() >= confirmation.index() && table.findPredecessors(request).isPresent();
+        table.getIndex() >= confirmation.index() && table.isQueued(request);
     CompletableFuture<?> read = isCurrent ? CompletableFuture.allOf() : reader.read();
     // A commit of an earlier process may be in flight, and this one does not know its locks.
     return read.thenCompose(_ -> lease.getEpoch())

@@ -221,7 +221,7 @@ final class TransactionLocks implements TableLocks {
             .orElse(null);
     if (logged != null) {
       Futures.await(gateway.readMetadata());
-      if (gateway.getLockClient().getTable().findPredecessors(logged).isEmpty()) {
+      if (!gateway.getLockClient().getTable().isQueued(logged)) {
         throw gateway.getLease().handleEndedEpoch(logged.transaction().epoch());
       }
     } else if (mayHaveMissedRequest()) {

@@ -5,7 +5,9 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One node's copy of the queues, and its local requests. A local request waits for the conflicting
@@ -22,7 +25,11 @@ import java.util.concurrent.CompletableFuture;
  * neither kind starves. Thread-safe; no method blocks.
  */
 public final class NodeLockTable {
-  private final Map<Long, List<LockRequest>> queues = new HashMap<>();
+  /**
+   * Read without the monitor: the thread that applies updates also serves heartbeats, and must not
+   * wait behind the scans of thousands of waiters.
+   */
+  private final Map<Long, IndexedQueue> queues = new ConcurrentHashMap<>();
 
   /** The predecessors by relation id and local request. A request without any is granted. */
   private final Table<Long, LockRequest, Set<LockRequest>> localRequests = HashBasedTable.create();
@@ -34,33 +41,61 @@ public final class NodeLockTable {
       HashBasedTable.create();
 
   private long index;
-  private long changeIndex;
+  private volatile long changeIndex;
+
+  /** An immutable queue. {@code positions} has the index of each of {@code requests}. */
+  private record IndexedQueue(List<LockRequest> requests, Map<LockRequest, Integer> positions) {
+    static final IndexedQueue EMPTY = create(List.of());
+
+    static IndexedQueue create(List<LockRequest> requests) {
+      Map<LockRequest, Integer> positions = HashMap.newHashMap(requests.size());
+      for (int position = 0; position < requests.size(); position++) {
+        positions.putIfAbsent(requests.get(position), position);
+      }
+      return new IndexedQueue(requests, positions);
+    }
+
+    boolean contains(LockRequest request) {
+      return positions.containsKey(request);
+    }
+  }
 
   /** {@code update} leads to the state after the metadata entry {@code updateIndex}. */
-  public synchronized void applyUpdate(LockUpdate update, long updateIndex) {
-    index = updateIndex;
-    Set<Long> relationIds = new HashSet<>(update.queues().keySet());
-    if (update.isComplete()) {
-      relationIds.addAll(queues.keySet());
+  public void applyUpdate(LockUpdate update, long updateIndex) {
+    Map<Long, IndexedQueue> newQueues =
+        new HashMap<>(Maps.transformValues(update.queues(), IndexedQueue::create));
+    synchronized (this) {
+      index = updateIndex;
+      if (update.isComplete()) {
+        queues.keySet().forEach(id -> newQueues.putIfAbsent(id, IndexedQueue.EMPTY));
+      }
+      if (update.isComplete() || !newQueues.isEmpty()) {
+        changeIndex = updateIndex;
+      }
+      newQueues.forEach(this::replaceQueue);
     }
-    if (update.isComplete() || !relationIds.isEmpty()) {
-      changeIndex = updateIndex;
+  }
+
+  private void replaceQueue(long relationId, IndexedQueue queue) {
+    Set<LockRequest> released =
+        Set.copyOf(
+            Sets.difference(
+                queues.getOrDefault(relationId, IndexedQueue.EMPTY).positions().keySet(),
+                queue.positions().keySet()));
+    queues.compute(relationId, (_, _) -> queue.requests().isEmpty() ? null : queue);
+    confirmedRequests.get(relationId).removeAll(released);
+    localRequests.row(relationId).values().forEach(predecessors -> predecessors.removeAll(released));
+    for (LockRequest request : released) {
+      CompletableFuture<Void> release = releases.remove(relationId, request);
+      if (release != null) {
+        release.complete(null);
+      }
     }
-    for (long relationId : relationIds) {
-      List<LockRequest> queue = update.queues().getOrDefault(relationId, List.of());
-      queues.compute(relationId, (_, _) -> queue.isEmpty() ? null : queue);
-      Set<LockRequest> queued = new HashSet<>(queue);
-      confirmedRequests.get(relationId).retainAll(queued);
-      localRequests
-          .row(relationId)
-          .values()
-          .forEach(predecessors -> predecessors.retainAll(queued));
-      releases
-          .row(relationId)
-          .entrySet()
-          .removeIf(
-              release -> !queued.contains(release.getKey()) && release.getValue().complete(null));
-    }
+  }
+
+  /** Returns whether the logged {@code request} is in this copy of its queue. */
+  public boolean isQueued(LockRequest request) {
+    return getQueue(request).contains(request);
   }
 
   /**
@@ -68,7 +103,7 @@ public final class NodeLockTable {
    * queue. Its dependents run under this monitor.
    */
   public synchronized CompletableFuture<Void> getReleaseFuture(LockRequest request) {
-    return getQueue(request).contains(request)
+    return isQueued(request)
         ? releases
             .row(request.getRelationId())
             .computeIfAbsent(request, _ -> new CompletableFuture<>())
@@ -81,13 +116,13 @@ public final class NodeLockTable {
   }
 
   /** Returns an index from which on snapshots have the commits of all released logged requests. */
-  public synchronized long getChangeIndex() {
+  public long getChangeIndex() {
     return changeIndex;
   }
 
   /** Returns whether {@code request} is granted at once. */
   public synchronized boolean addLocalRequest(LockRequest request) {
-    List<LockRequest> queue = getQueue(request);
+    List<LockRequest> queue = getQueue(request).requests();
     Set<LockRequest> predecessors = new HashSet<>(confirmedRequests.get(request.getRelationId()));
     predecessors.addAll(queue.subList(0, request.findInsertionIndex(queue)));
     predecessors.removeIf(other -> !request.conflictsWith(other));
@@ -100,16 +135,16 @@ public final class NodeLockTable {
   }
 
   /** Returns the logged requests for which {@code request} waits, or nothing if it is unknown. */
-  public synchronized Optional<List<LockRequest>> findPredecessors(LockRequest request) {
+  public Optional<List<LockRequest>> findPredecessors(LockRequest request) {
     if (request.lock().mode().isLocal()) {
-      return Optional.ofNullable(localRequests.get(request.getRelationId(), request))
-          .map(List::copyOf);
+      synchronized (this) {
+        return Optional.ofNullable(localRequests.get(request.getRelationId(), request))
+            .map(List::copyOf);
+      }
     }
-    List<LockRequest> queue = getQueue(request);
-    int position = queue.indexOf(request);
-    return position < 0
-        ? Optional.empty()
-        : Optional.of(queue.subList(0, position).stream().filter(request::conflictsWith).toList());
+    IndexedQueue queue = getQueue(request);
+    return Optional.ofNullable(queue.positions().get(request))
+        .map(position -> queue.requests().subList(0, position).stream().filter(request::conflictsWith).toList());
   }
 
   /**
@@ -117,10 +152,7 @@ public final class NodeLockTable {
    * and only for others of them. Every path through such a request has a shortcut.
    */
   public Set<LockRequest> findWaitingBlockers(LockRequest request, List<LockRequest> blockers) {
-    List<LockRequest> queue;
-    synchronized (this) {
-      queue = getQueue(request);
-    }
+    List<LockRequest> queue = getQueue(request).requests();
     Set<LockRequest> blockerSet = new HashSet<>(blockers);
     ListMultimap<LockMode, LockRequest> earlierBlockers = ArrayListMultimap.create();
     ListMultimap<LockMode, LockRequest> earlierOthers = ArrayListMultimap.create();
@@ -156,7 +188,7 @@ public final class NodeLockTable {
    * there are none. Returns nothing if it is not in this copy of its queue.
    */
   public synchronized Optional<List<LockRequest>> confirmRequest(LockRequest request) {
-    if (!getQueue(request).contains(request)) {
+    if (!isQueued(request)) {
       return Optional.empty();
     }
     List<LockRequest> blockers = new ArrayList<>();
@@ -181,7 +213,7 @@ public final class NodeLockTable {
     return Optional.of(blockers);
   }
 
-  private List<LockRequest> getQueue(LockRequest request) {
-    return queues.getOrDefault(request.getRelationId(), List.of());
+  private IndexedQueue getQueue(LockRequest request) {
+    return queues.getOrDefault(request.getRelationId(), IndexedQueue.EMPTY);
   }
 }

@@ -18,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,17 @@ final class LockQueueProbeTest {
   void passesProbesOnlyToHolder() {
     List<LockRequest> queue = createExclusiveQueue(50);
     assertThat(findWaitingBlockers(queue.getLast())).isEqualTo(Set.copyOf(queue.subList(1, 49)));
+  }
+
+  /** A scan under the monitor would delay the thread that applies updates and serves heartbeats. */
+  @Test
+  void scansTheQueueWithoutTheMonitor() throws Exception {
+    List<LockRequest> queue = createExclusiveQueue(50);
+    FutureTask<Set<LockRequest>> scan = new FutureTask<>(() -> findWaitingBlockers(queue.getLast()));
+    synchronized (table) {
+      Thread.startVirtualThread(scan);
+      assertThat(scan.get(10, TimeUnit.SECONDS)).hasSize(48);
+    }
   }
 
   @Test

@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.cluster.lock.RelationLock;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -168,6 +171,55 @@ final class LockFailoverTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
             .isGreaterThan(Duration.ofMillis(3L * 2 * waiterCount));
         assertThat(waiters).noneMatch(Future::isDone);
+      }
+      for (Future<?> waiter : waiters) {
+        waiter.get();
+      }
+    }
+  }
+
+  /** stress-2: each waiter ended the epoch of any node that had missed its heartbeats. */
+  @Test
+  void keepsTheEpochOfASilentNodeThatOnlyWaits() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      CallInterceptor interceptor = new CallInterceptor(cluster, 1, 2, 3);
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      List<Future<?>> waiters = new ArrayList<>();
+      try (Transaction holder = accounts.begin(1)) {
+        lockAccounts(holder, LockMode.ACCESS_EXCLUSIVE, false);
+        for (int nodeId : List.of(3, 1)) {
+          Transaction waiter = accounts.begin(nodeId);
+          waiters.add(
+              executor.submit(
+                  () -> {
+                    try (waiter) {
+                      lockAccounts(waiter, LockMode.ACCESS_EXCLUSIVE, false);
+                    }
+                  }));
+          TestCluster.waitUntil(
+              "the request waits",
+              () -> waiter.getLocks().getStatus().filter(status -> !status.waits().isEmpty()).isPresent());
+        }
+        AtomicInteger pollCount = new AtomicInteger();
+        interceptor.setHandler(
+            call -> {
+              if (call.senderId() == 1 && call.endpointName().equals("metadata.findFinished")) {
+                pollCount.incrementAndGet();
+              }
+              return call.senderId() == 3 && call.endpointName().equals("metadata.heartbeat")
+                  ? CompletableFuture.failedFuture(Futures.createUnavailable("dropped heartbeat"))
+                  : call.send();
+            });
+        TestCluster.waitUntil(
+            "node 3 is down",
+            () ->
+                cluster.getNode(1).getStatus().nodes().stream()
+                    .anyMatch(node -> node.node().nodeId() == 3 && node.state() == NodeState.DOWN));
+        pollCount.set(0);
+        TestCluster.waitUntil("the last waiter has polled", () -> pollCount.get() >= 3);
+        interceptor.setHandler(CallInterceptor.Call::send);
+        cluster.waitUntilUp();
       }
       for (Future<?> waiter : waiters) {
         waiter.get();
