@@ -191,7 +191,7 @@ final class CpuScheduler {
     return (int) busyPercent + Math.min(100, 2 * getWaitingCount() / permitCount);
   }
 
-  private int getWaitingCount() {
+  synchronized int getWaitingCount() {
     return urgent.size() + foreground.size() + background.size();
   }
 

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionScheduler {
   private static final long SLICE_NANOS = 10_000_000;
+  // Sessions that have not run yet wait for the free slices of all earlier ones, before their
+  // timeouts start. So these slices are short during a burst.
+  private static final long SHORT_SLICE_NANOS = 1_000_000;
+  private static final int BURST_WAITER_COUNT = 16;
   private static final int FOREGROUND_SLICE_COUNT = 50;
   // A stall of the collector must not put a short computation behind all long ones.
   private static final int MAX_CHARGED_SLICE_COUNT = 4;
@@ -68,6 +72,7 @@ public final class SessionScheduler {
     private CpuScheduler.@Nullable Rank heldRank;
     private long sliceStartNanos = System.nanoTime();
     private long sliceCount;
+    private long sliceNanos = SHORT_SLICE_NANOS;
     private @Nullable QueryResources budget;
     private @Nullable MemoryReservation memory;
 
@@ -96,13 +101,24 @@ public final class SessionScheduler {
 
     private void yieldAfterSlice() {
       long now = System.nanoTime();
-      if (now - sliceStartNanos > SLICE_NANOS) {
+      if (now - sliceStartNanos > sliceNanos && !tryExtendSlice(now)) {
         releasePermit();
+        sliceNanos = SLICE_NANOS;
         sliceCount += Math.min(MAX_CHARGED_SLICE_COUNT, (now - sliceStartNanos) / SLICE_NANOS);
         reserveMemory();
         boolean isBackground = sliceCount > FOREGROUND_SLICE_COUNT;
         acquirePermit(new CpuScheduler.Rank(isBackground, isBackground ? now : sliceCount));
       }
+    }
+
+    /** Gives a short slice the full length, unless it is the free one during a burst. */
+    private boolean tryExtendSlice(long now) {
+      if (now - sliceStartNanos > SLICE_NANOS
+          || (heldRank == null && scheduler.getWaitingCount() >= BURST_WAITER_COUNT)) {
+        return false;
+      }
+      sliceNanos = SLICE_NANOS;
+      return true;
     }
 
     private void reserveMemory() {

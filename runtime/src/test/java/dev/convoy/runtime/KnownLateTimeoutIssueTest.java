@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * N44. A session starts its timeout when its thread first runs, which is after the free first slice
- * of each statement that arrived earlier. A busy machine only lengthens that delay.
+ * (1 ms in a burst) of each statement that arrived earlier. A busy machine only lengthens that delay.
  */
 final class KnownLateTimeoutIssueTest {
   private static final int STATEMENTS_PER_CARRIER = 100;
@@ -40,7 +40,7 @@ final class KnownLateTimeoutIssueTest {
         isFinished.set(true);
       }
     }
-    KnownIssues.expectFailure("N44", () -> assertThat(delay).isLessThan(Duration.ofMillis(250)));
+    KnownIssues.expectFailure("N44", () -> assertThat(delay).isLessThan(Duration.ofMillis(25)));
   }
 
   private static void computeUntilFinished(SessionScheduler scheduler, AtomicBoolean isFinished) {

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.types.Cancellation;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +45,39 @@ final class SessionSchedulerTest {
       sessions.shutdownNow();
       assertThat(haveAllStarted).isTrue();
     }
+  }
+
+  /** N44: the timeout of a session starts only after the free slices of all earlier ones. */
+  @Test
+  @Timeout(60)
+  void shortensTheFreeSlicesOfABurst() throws Exception {
+    SessionScheduler scheduler =
+        new SessionScheduler(new NodeResources(1, 1L << 40, Path.of("unused"), 0));
+    List<Callable<Long>> computations =
+        Collections.nCopies(200, () -> scheduler.callInSlices(() -> {}, SessionSchedulerTest::measureFirstSliceNanos));
+    try (ExecutorService sessions = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Long> sliceNanos =
+          sessions.invokeAll(computations).stream().map(Future::resultNow).sorted().toList();
+      assertThat(Duration.ofNanos(sliceNanos.get(sliceNanos.size() / 2)))
+          .isLessThan(Duration.ofMillis(5));
+    }
+  }
+
+  /**
+   * Computes for two slices, and returns the time of the last checkpoint that was passed within the
+   * first 10 ms. A busy machine only lowers it.
+   */
+  private static long measureFirstSliceNanos() {
+    long startNanos = System.nanoTime();
+    long passedNanos = 0;
+    for (long nanos = 0; nanos < 10_000_000; nanos = System.nanoTime() - startNanos) {
+      passedNanos = nanos;
+      Cancellation.checkCancellation();
+    }
+    for (long resumeNanos = System.nanoTime(); System.nanoTime() - resumeNanos < 11_000_000; ) {
+      Cancellation.checkCancellation();
+    }
+    return passedNanos;
   }
 
   private static void computeUntilInterrupted(SessionScheduler scheduler, Runnable startListener) {
