@@ -7,7 +7,7 @@ Found by independent test, rename-7.
 **Cause.** Access control lists name their roles. `DROP OWNED` revoked only in its own session's temporary schema, and `DROP ROLE` and `CREATE ROLE` in none.
 
 **Fix.** `DROP OWNED` revokes in all temporary schemas. `CREATE ROLE` removes its name from their lists, as it did from those of permanent objects.
-`DROP ROLE` still ignores temporary tables: they are dropped some time after their session ends, so PostgreSQL's 2BP01 would be spurious.
+`DROP ROLE` ignores the temporary tables of ended sessions, which are dropped some time later; see [capacity-2](role_of_open_temporary_table_capacity-2.md).
 
 **Test.** `revokesThePrivilegesOnTheTemporaryTablesOfOtherSessions` and `givesANewRoleNoTemporaryTableOfADroppedOne` of `SessionPrivilegeTest`. Both failed without the fix.
 

@@ -261,7 +261,6 @@ final class SessionPrivilegeTest {
   @ValueSource(
       strings = {
         "DROP OWNED BY load_reader",
-        "DROP ROLE load_reader; CREATE ROLE load_reader",
         "DROP OWNED BY load_reader; DROP ROLE load_reader; CREATE ROLE load_reader"
       })
   void revokesThePrivilegesOnTheTemporaryTablesOfOtherSessions(String sql) throws SQLException {
@@ -283,9 +282,28 @@ final class SessionPrivilegeTest {
     administrator.execute("CREATE ROLE load_owner");
     administrator.execute(
         "SET ROLE load_owner; CREATE TEMPORARY TABLE loads (id integer); RESET ROLE");
-    administrator.execute("DROP ROLE load_owner; CREATE ROLE load_owner");
+    try (SqlClient other = cluster.connectAs(1, "convoy")) {
+      other.execute("DROP OWNED BY load_owner; DROP ROLE load_owner; CREATE ROLE load_owner");
+    }
     administrator.execute("SET ROLE load_owner");
     administrator.assertFails(DENIED, "TABLE loads");
+  }
+
+  /** capacity-2. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET ROLE loader; CREATE TEMPORARY TABLE loads (id integer); RESET ROLE",
+        "CREATE TEMPORARY TABLE loads (id integer); GRANT SELECT ON loads TO loader"
+      })
+  void dropsARoleOnlyAfterTheSessionOfItsTemporaryTable(String sql) throws SQLException {
+    administrator.execute("CREATE ROLE loader");
+    try (SqlClient other = cluster.connectAs(1, "convoy")) {
+      other.execute(sql);
+      other.assertFails("2BP01", "DROP ROLE loader");
+      administrator.assertFails("2BP01", "DROP ROLE loader");
+    }
+    administrator.execute("DROP ROLE loader");
   }
 
   @ParameterizedTest

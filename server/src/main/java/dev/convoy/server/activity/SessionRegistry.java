@@ -3,6 +3,7 @@ package dev.convoy.server.activity;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +49,21 @@ public final class SessionRegistry {
   @Tag("ListReply")
   record ListReply(List<SessionStatus> sessions) {}
 
+  @Tag("TemporarySchemas")
+  record TemporarySchemas(List<String> names) {}
+
+  private static final Endpoint<TemporarySchemas, TemporarySchemas> FIND_OPEN_SCHEMAS =
+      new Endpoint<>("session.findOpenSchemas", TrafficClass.INTERACTIVE, TemporarySchemas.class, TemporarySchemas.class);
   private static final Endpoint<Signal, SignalReply> SIGNAL =
       new Endpoint<>("session.signal", TrafficClass.INTERACTIVE, Signal.class, SignalReply.class);
   private static final Endpoint<ListRequest, ListReply> LIST =
       new Endpoint<>("session.list", TrafficClass.INTERACTIVE, ListRequest.class, ListReply.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** A client does not wait for the end of its session, so its next statement can overtake that. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final Transport transport;
   private final QueryLog queryLog;
@@ -70,6 +82,7 @@ public final class SessionRegistry {
         LIST,
         (_, request) ->
             CompletableFuture.completedFuture(new ListReply(listLocalSessions(request.owner()))));
+    transport.registerHandler(FIND_OPEN_SCHEMAS, (_, request) -> confirmOpenSchemas(request.names()));
   }
 
   /** Adds a session. {@code disconnector} closes its connection, without blocking. */
@@ -149,6 +162,19 @@ public final class SessionRegistry {
     return replies.stream().flatMap(reply -> reply.join().sessions().stream()).toList();
   }
 
+  /** Returns those temporary {@code schemas} whose nodes confirm in time that their sessions exist. */
+  public Set<String> findOpenSchemas(Set<String> schemas) {
+    List<CompletableFuture<TemporarySchemas>> replies =
+        schemas.stream().collect(Collectors.groupingBy(TemporarySchema::getNodeId)).entrySet().stream()
+            .map(
+                node ->
+                    transport
+                        .call(node.getKey(), FIND_OPEN_SCHEMAS, new TemporarySchemas(node.getValue()), TIMEOUT)
+                        .exceptionally(_ -> new TemporarySchemas(List.of())))
+            .toList();
+    return replies.stream().flatMap(reply -> reply.join().names().stream()).collect(Collectors.toSet());
+  }
+
   public void terminateAll() {
     sessions.values().forEach(SessionActivity::terminate);
   }
@@ -157,6 +183,12 @@ public final class SessionRegistry {
     return sessions.values().stream()
         .map(SessionActivity::getTemporarySchema)
         .collect(Collectors.toSet());
+  }
+
+  private CompletableFuture<TemporarySchemas> confirmOpenSchemas(List<String> schemas) {
+    Supplier<List<String>> openSchemas = () -> schemas.stream().filter(listTemporarySchemas()::contains).toList();
+    return Futures.pollWhile(() -> !openSchemas.get().isEmpty(), CLOSE_POLL_INTERVAL, CLOSE_TIMEOUT)
+        .thenApply(_ -> new TemporarySchemas(openSchemas.get()));
   }
 
   private List<SessionStatus> listLocalSessions(@Nullable RoleIdentity owner) {

@@ -9,6 +9,7 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ObjectKind;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.EnumSet;
@@ -113,6 +114,10 @@ public record Securable(Kind kind, String schema, String name) {
           "database \"%s\" does not exist; the only database is \"%s\""
               .formatted(name, DATABASE.name));
     }
+  }
+
+  public boolean isTemporary() {
+    return kind == Kind.RELATION && TemporarySchema.isTemporary(schema);
   }
 
   @Override

@@ -112,10 +112,9 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       if (names.isCurrentUser(name)) {
         throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
       }
-      // Temporary relations are exempt, since they are dropped some time after their session ends.
-      List<Securable> objects = store.readCatalog().listObjects(store.readRelations());
+      List<Securable> objects = store.readCatalog().listAllObjects(store.readRelations());
       checkNoDependentObject(name, objects);
-      removeReferences(name, objects);
+      removeReferences(name, objects.stream().filter(object -> !object.isTemporary()).toList());
       store.removeRole(name);
     }
   }
@@ -224,7 +223,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
           "role \"%s\" cannot be dropped because a policy of table %s names it; use DROP OWNED first"
               .formatted(name, tables.getFirst().name()));
     }
-    List<Securable> objects = listDependentObjects(store.readCatalog(), name, candidates);
+    List<Securable> objects = new EndedSessionFilter(context).filterObjects(listDependentObjects(store.readCatalog(), name, candidates));
     if (!objects.isEmpty()) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
