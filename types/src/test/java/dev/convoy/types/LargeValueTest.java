@@ -25,6 +25,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +42,19 @@ final class LargeValueTest {
           IntStream.range(0, ELEMENT_COUNT / 4)
               .mapToObj(index -> "\"" + index + "\":1")
               .collect(Collectors.joining(",", "{", "}")));
+
+  private record UnlimitedReservation() implements MemoryReservation {
+    @Override
+    public boolean tryResize(long byteCount) {
+      return true;
+    }
+
+    @Override
+    public void resize(long byteCount) {}
+
+    @Override
+    public void close() {}
+  }
 
   @Test
   void reservesTheElementsOfArrayInput() {
@@ -62,6 +76,54 @@ final class LargeValueTest {
                   List.of(JSONB, SqlType.createArray(TEXT)),
                   document,
                   List.of("0")));
+    }
+  }
+
+  /** capacity-1: each repetition, group and lookahead keeps a set of offsets. */
+  @Test
+  void reservesTheStateOfARegularExpressionSearch() {
+    assertOutOfMemory(() -> matchRegex(ELEMENTS, "^(..?)*$"));
+    String text = ELEMENTS.repeat(2);
+    assertOutOfMemory(() -> matchRegex(text, "^" + "(?=.)".repeat(80) + "1"));
+    assertOutOfMemory(() -> matchRegex(text, "^" + "(.*?)".repeat(80) + "2"));
+  }
+
+  @Test
+  void reservesOnceForAllRowsOfASetFunction() {
+    var generator = SetFunctions.createGenerator("regexp_split_to_table", List.of(TEXT, TEXT), EvaluationContext.DEFAULT);
+    AtomicInteger reservationCount = new AtomicInteger();
+    Supplier<Integer> splitRow =
+        () ->
+            ValueMemory.callWithBudget(
+                () -> {
+                  reservationCount.incrementAndGet();
+                  return new UnlimitedReservation();
+                },
+                () -> Iterators.size(generator.apply(List.of(ELEMENTS, ","))));
+    assertThat(splitRow.get()).isEqualTo(ELEMENT_COUNT);
+    assertThat(reservationCount.getAndSet(0)).isPositive();
+    assertThat(splitRow.get()).isEqualTo(ELEMENT_COUNT);
+    assertThat(reservationCount).hasValue(0);
+  }
+
+  @Test
+  void keepsNoStateForRepetitionsOfOneLength() {
+    assertThat(ValueMemory.callWithLimit(LIMIT_BYTES, () -> matchRegex(ELEMENTS, "^(.)*$")))
+        .isEqualTo(List.of("2"));
+  }
+
+  @Test
+  void reservesTheCopiesOfAMatchBeforeItAllocatesThem() {
+    for (Supplier<Object> action :
+        List.<Supplier<Object>>of(
+            () -> matchRegex(ELEMENTS, "(".repeat(100) + ".*" + ")".repeat(100)),
+            () -> callFunction("regexp_replace", List.of(TEXT, TEXT, TEXT), ELEMENTS, ".+", "\\&".repeat(100)))) {
+      assertThat(
+              measureAllocatedBytes(
+                  () ->
+                      assertThatThrownBy(() -> ValueMemory.callWithLimit(LIMIT_BYTES, action))
+                          .hasMessageContaining("out of memory")))
+          .isLessThan(50L * ELEMENTS.length());
     }
   }
 
@@ -147,6 +209,10 @@ final class LargeValueTest {
       case 3 -> "[ " + "{\"a\": \"]\"},".repeat(length) + "1]";
       default -> List.of("true", "false", "null", "0", "{ }", "\"\"").get(random.nextInt(6));
     };
+  }
+
+  private static Object matchRegex(String text, String pattern) {
+    return callFunction("regexp_match", List.of(TEXT, TEXT), text, pattern);
   }
 
   private static void assertOutOfMemory(Supplier<Object> action) {

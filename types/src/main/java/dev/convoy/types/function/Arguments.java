@@ -25,11 +25,17 @@ final class Arguments {
   private final EvaluationContext context;
   private final @Nullable Object[] values;
   private @Nullable ZoneId zone;
-  private final GrowingReservation reservation = new GrowingReservation();
+  private final GrowingReservation reservation;
   private @Nullable Object cacheKey;
   private @Nullable Object cachedValue;
 
   Arguments(FunctionSignature signature, EvaluationContext context) {
+    this(signature, context, new GrowingReservation());
+  }
+
+  /** Successive calls may share {@code reservation}. */
+  Arguments(FunctionSignature signature, EvaluationContext context, GrowingReservation reservation) {
+    this.reservation = reservation;
     this.signature = signature;
     this.context = context;
     values = new Object[signature.argumentTypes().size()];

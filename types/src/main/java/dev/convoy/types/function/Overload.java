@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.GrowingReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.kernel.FastPath;
@@ -153,17 +154,21 @@ final class Overload {
   @Nullable Object applyBody(
       FunctionSignature signature,
       List<? extends @Nullable Object> values,
-      EvaluationContext context) {
-    return body.apply(createArguments(signature, values, context));
+      EvaluationContext context,
+      GrowingReservation reservation) {
+    return body.apply(setValues(new Arguments(signature, context, reservation), values));
   }
 
   private static Arguments createArguments(
       FunctionSignature signature,
       List<? extends @Nullable Object> constants,
       EvaluationContext context) {
-    Arguments arguments = new Arguments(signature, context);
-    for (int i = 0; i < constants.size(); i++) {
-      arguments.setValue(i, constants.get(i));
+    return setValues(new Arguments(signature, context), constants);
+  }
+
+  private static Arguments setValues(Arguments arguments, List<? extends @Nullable Object> values) {
+    for (int i = 0; i < values.size(); i++) {
+      arguments.setValue(i, values.get(i));
     }
     return arguments;
   }

@@ -100,7 +100,7 @@ final class PatternFunctions {
             "regexp_match",
             TEXT_ARRAY,
             THREE_TEXTS,
-            call -> mapFirstMatch(call, PatternFunctions::getGroups))
+            call -> mapFirstMatch(call, match -> getGroups(call, match)))
         .requireOnly(2)
         .markFailing();
     table
@@ -207,8 +207,13 @@ final class PatternFunctions {
         });
   }
 
+  private static byte[] encodeSubject(Arguments call) {
+    call.reserveBytes(call.getText(0).length());
+    return call.getText(0).getBytes(UTF_8);
+  }
+
   private static boolean hasMatch(Arguments call, String flags) {
-    byte[] text = call.getText(0).getBytes(UTF_8);
+    byte[] text = encodeSubject(call);
     return compileRegex(call, flags).hasMatch(text, 0, text.length);
   }
 
@@ -223,7 +228,7 @@ final class PatternFunctions {
   }
 
   private static Stream<RegexMatch> streamMatches(Arguments call, String flags) {
-    return Stream.generate(compileRegex(call, flags).findMatches(call.getText(0).getBytes(UTF_8)))
+    return Stream.generate(compileRegex(call, flags).findMatches(encodeSubject(call)))
         .takeWhile(Objects::nonNull);
   }
 
@@ -231,30 +236,37 @@ final class PatternFunctions {
       Arguments call, Function<RegexMatch, @Nullable Object> mapper) {
     RegexMatch match =
         compileRegex(call, getFlagsWithoutGlobal(call))
-            .findMatches(call.getText(0).getBytes(UTF_8))
+            .findMatches(encodeSubject(call))
             .get();
     return match == null ? null : mapper.apply(match);
   }
 
   /** Returns the capture groups, or the whole match if there is none. */
-  private static List<String> getGroups(RegexMatch match) {
-    return IntStream.rangeClosed(Math.min(1, match.getGroupCount()), match.getGroupCount())
+  private static List<String> getGroups(Arguments call, RegexMatch match) {
+    int firstGroup = Math.min(1, match.getGroupCount());
+    long byteCount = 0;
+    for (int group = firstGroup; group <= match.getGroupCount(); group++) {
+      byteCount += match.getEnd(group) - match.getStart(group);
+    }
+    call.reserveResult(byteCount);
+    return IntStream.rangeClosed(firstGroup, match.getGroupCount())
         .mapToObj(match::getText)
         .toList();
   }
 
   private static String replaceMatches(Arguments call) {
     String flags = call.getText(3, "");
-    byte[] text = call.getText(0).getBytes(UTF_8);
+    byte[] text = encodeSubject(call);
     byte[] replacement = call.getText(2).getBytes(UTF_8);
     Supplier<@Nullable RegexMatch> matches = compileRegex(call, flags).findMatches(text);
+    call.reserveBytes(2L * text.length);
     ByteWriter result = new ByteWriter(text.length);
     int start = 0;
     for (RegexMatch match = matches.get();
         match != null;
         match = flags.contains("g") ? matches.get() : null) {
       result.writeBytes(text, start, match.getStart(0) - start);
-      writeReplacement(replacement, text, match, result);
+      writeReplacement(call, replacement, text, match, result);
       call.reserveResult(result.getSize());
       start = match.getEnd(0);
     }
@@ -263,14 +275,15 @@ final class PatternFunctions {
   }
 
   private static void writeReplacement(
-      byte[] replacement, byte[] text, RegexMatch match, ByteWriter result) {
+      Arguments call, byte[] replacement, byte[] text, RegexMatch match, ByteWriter result) {
     for (int i = 0; i < replacement.length; i++) {
       int escaped = replacement[i] == '\\' && i + 1 < replacement.length ? replacement[i + 1] : 0;
       if (escaped == '&' || (escaped >= '1' && escaped <= '9')) {
         int group = escaped == '&' ? 0 : escaped - '0';
         if (group <= match.getGroupCount() && match.getStart(group) >= 0) {
-          result.writeBytes(
-              text, match.getStart(group), match.getEnd(group) - match.getStart(group));
+          int length = match.getEnd(group) - match.getStart(group);
+          call.reserveResult((long) result.getSize() + length);
+          result.writeBytes(text, match.getStart(group), length);
         }
         i++;
       } else {
@@ -284,11 +297,11 @@ final class PatternFunctions {
     String flags = call.getText(2, "");
     return streamMatches(call, flags)
         .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
-        .map(PatternFunctions::getGroups);
+        .map(match -> getGroups(call, match));
   }
 
   static List<String> splitAtMatches(Arguments call) {
-    byte[] text = call.getText(0).getBytes(UTF_8);
+    byte[] text = encodeSubject(call);
     Supplier<@Nullable RegexMatch> matches =
         compileRegex(call, getFlagsWithoutGlobal(call)).findMatches(text);
     List<String> parts = new ArrayList<>();

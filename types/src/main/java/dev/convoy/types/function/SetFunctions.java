@@ -10,6 +10,7 @@ import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.GrowingReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -141,10 +142,12 @@ public final class SetFunctions {
       String name, List<SqlType> argumentTypes, EvaluationContext context) {
     Overload overload = TABLE.findOverload(name, argumentTypes);
     FunctionSignature signature = overload.createSignature(name, argumentTypes, List.of());
+    // The iterator of a row replaces that of the previous one.
+    GrowingReservation reservation = new GrowingReservation();
     return values ->
         signature.isStrict() && values.stream().anyMatch(Objects::isNull)
             ? Collections.emptyIterator()
-            : (Iterator<?>) requireNonNull(overload.applyBody(signature, values, context));
+            : (Iterator<?>) requireNonNull(overload.applyBody(signature, values, context, reservation));
   }
 
   private static Iterator<Object> createSeries(

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Divides a match among the groups, earlier terms first, and verifies back references. */
 final class CaptureResolver {
-  /** One repetition of an iteration: its start, and the lengths that have not been tried. */
-  private record Attempt(int start, BitSet lengths) {}
+  /** One repetition of an iteration: its number from 1, its start, and the untried lengths. */
+  private record Attempt(int number, int start, BitSet lengths) {}
 
   private final Subject subject;
   private final boolean ignoresCase;
@@ -81,14 +81,19 @@ final class CaptureResolver {
     if (lengths.cardinality() > 1) {
       lengths.and(right.findStartOffsets(subject, start, end));
     }
-    while (!lengths.isEmpty()) {
-      int middle = start + left.takePreferredLength(lengths);
-      if (tryResolve(left, start, middle) && tryResolve(right, middle, end)) {
-        return true;
+    subject.reserveBytes(Subject.measureBytes(lengths));
+    try {
+      while (!lengths.isEmpty()) {
+        int middle = start + left.takePreferredLength(lengths);
+        if (tryResolve(left, start, middle) && tryResolve(right, middle, end)) {
+          return true;
+        }
+        clearGroups(left);
       }
-      clearGroups(left);
+      return false;
+    } finally {
+      subject.reserveBytes(-Subject.measureBytes(lengths));
     }
-    return false;
   }
 
   private boolean tryResolveIteration(Subexpression node, int start, int end) {
@@ -102,21 +107,21 @@ final class CaptureResolver {
     BitSet restOffsets =
         repetition.minCount() == 0 ? node.findStartOffsets(subject, start, end) : null;
     Deque<Attempt> attempts = new ArrayDeque<>();
-    attempts.push(new Attempt(start, body.findLengths(subject, start, end)));
+    pushAttempt(attempts, new Attempt(1, start, body.findLengths(subject, start, end)));
     while (!attempts.isEmpty()) {
       Attempt attempt = attempts.element();
       int length = body.takePreferredLength(attempt.lengths());
       if (length < 0) {
-        attempts.pop();
+        popAttempt(attempts);
         continue;
       }
       int position = attempt.start() + length;
-      int missingCount = repetition.minCount() - attempts.size();
+      int missingCount = repetition.minCount() - attempt.number();
       // An empty repetition before the end is allowed only if the minimum needs it.
       boolean isAllowed =
           position == end
               ? missingCount <= 0
-              : attempts.size() < repetition.maxCount()
+              : attempt.number() < repetition.maxCount()
                   && (restOffsets == null || restOffsets.get(position - start))
                   && (length > 0
                       || (missingCount > 0
@@ -125,13 +130,29 @@ final class CaptureResolver {
       clearGroups(body);
       if (isAllowed && tryResolve(body, attempt.start(), position)) {
         if (position == end) {
+          while (!attempts.isEmpty()) {
+            popAttempt(attempts);
+          }
           return true;
         }
-        attempts.push(new Attempt(position, body.findLengths(subject, position, end)));
+        // Backtracking would only discard a repetition that has no other length.
+        if (attempt.lengths().isEmpty()) {
+          popAttempt(attempts);
+        }
+        pushAttempt(attempts, new Attempt(attempt.number() + 1, position, body.findLengths(subject, position, end)));
       }
     }
     clearGroups(body);
     return canSkip;
+  }
+
+  private void pushAttempt(Deque<Attempt> attempts, Attempt attempt) {
+    subject.reserveBytes(Subject.measureBytes(attempt.lengths()));
+    attempts.push(attempt);
+  }
+
+  private void popAttempt(Deque<Attempt> attempts) {
+    subject.reserveBytes(-Subject.measureBytes(attempts.pop().lengths()));
   }
 
   private boolean repeatsGroup(Repetition repetition, int start, int end) {

@@ -38,10 +38,14 @@ public final class Regex {
   /** Returns whether the UTF-8 text {@code bytes[start, end)} contains a match. */
   public boolean hasMatch(byte[] bytes, int start, int end) {
     Subject subject = new Subject(bytes, start, end);
-    return endSearch.acceptsAnywhere(subject)
+    try {
+      return endSearch.acceptsAnywhere(subject)
         && (!root.traits.hasBackReference()
             || findMatch(subject, new CaptureResolver(subject, groupCount, ignoresCase), start)
                 != null);
+    } finally {
+      subject.releaseMemory();
+    }
   }
 
   /**
@@ -53,7 +57,12 @@ public final class Regex {
     CaptureResolver resolver = new CaptureResolver(subject, groupCount, ignoresCase);
     int[] position = {0};
     return () -> {
-      RegexMatch match = findMatch(subject, resolver, position[0]);
+      RegexMatch match;
+      try {
+        match = findMatch(subject, resolver, position[0]);
+      } finally {
+        subject.releaseMemory();
+      }
       // No match starts inside a code point, so one byte is enough to get past an empty match.
       position[0] =
           match == null ? bytes.length + 1 : Math.max(match.getEnd(0), match.getStart(0) + 1);

@@ -1,5 +1,6 @@
 package dev.convoy.types.regex;
 
+import dev.convoy.types.WorkingMemory;
 import dev.convoy.types.regex.RegexTerm.Anchor;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The UTF-8 text {@code bytes[start, end)} that is searched. */
 final class Subject {
+  private static final long OFFSET_SET_OVERHEAD_BYTES = 80;
+
   final byte[] bytes;
   final int start;
   final int end;
   private @Nullable Map<Automaton, BitSet> acceptedOffsets;
+  private @Nullable WorkingMemory memory;
 
   Subject(byte[] bytes, int start, int end) {
     this.bytes = bytes;
@@ -67,9 +71,31 @@ final class Subject {
     BitSet offsets = acceptedOffsets.get(automaton);
     if (offsets == null) {
       offsets = automaton.findAcceptedOffsets(this, start, end);
+      reserveBytes(measureBytes(offsets));
       acceptedOffsets.put(automaton, offsets);
     }
     return offsets;
+  }
+
+  /** Adds {@code byteCount}, which may be negative, until {@link #releaseMemory}. Raises 53200. */
+  void reserveBytes(long byteCount) {
+    if (memory == null) {
+      memory = new WorkingMemory();
+    }
+    memory.addBytes(byteCount);
+  }
+
+  /** Call after each search. */
+  void releaseMemory() {
+    if (memory != null) {
+      memory.close();
+      memory = null;
+    }
+  }
+
+  /** Returns the size of {@code offsets} and of a small object that holds it. */
+  static long measureBytes(BitSet offsets) {
+    return OFFSET_SET_OVERHEAD_BYTES + offsets.size() / Byte.SIZE;
   }
 
   private boolean isWordByte(int index) {
