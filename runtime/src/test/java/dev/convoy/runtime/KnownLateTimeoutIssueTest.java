@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * N44. A session starts its timeout when its thread first runs, which is after the free first slice
- * (1 ms in a burst) of each statement that arrived earlier. A busy machine only lengthens that delay.
+ * (1 ms in a burst) of each statement that arrived earlier. A busy machine only lengthens that
+ * delay.
  */
 final class KnownLateTimeoutIssueTest {
   private static final int STATEMENTS_PER_CARRIER = 100;

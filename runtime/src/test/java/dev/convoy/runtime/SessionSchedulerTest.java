@@ -54,7 +54,9 @@ final class SessionSchedulerTest {
     SessionScheduler scheduler =
         new SessionScheduler(new NodeResources(1, 1L << 40, Path.of("unused"), 0));
     List<Callable<Long>> computations =
-        Collections.nCopies(200, () -> scheduler.callInSlices(() -> {}, SessionSchedulerTest::measureFirstSliceNanos));
+        Collections.nCopies(
+            200,
+            () -> scheduler.callInSlices(() -> {}, SessionSchedulerTest::measureFirstSliceNanos));
     try (ExecutorService sessions = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Long> sliceNanos =
           sessions.invokeAll(computations).stream().map(Future::resultNow).sorted().toList();

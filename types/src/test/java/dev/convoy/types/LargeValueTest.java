@@ -90,7 +90,9 @@ final class LargeValueTest {
 
   @Test
   void reservesOnceForAllRowsOfASetFunction() {
-    var generator = SetFunctions.createGenerator("regexp_split_to_table", List.of(TEXT, TEXT), EvaluationContext.DEFAULT);
+    var generator =
+        SetFunctions.createGenerator(
+            "regexp_split_to_table", List.of(TEXT, TEXT), EvaluationContext.DEFAULT);
     AtomicInteger reservationCount = new AtomicInteger();
     Supplier<Integer> splitRow =
         () ->
@@ -117,7 +119,13 @@ final class LargeValueTest {
     for (Supplier<Object> action :
         List.<Supplier<Object>>of(
             () -> matchRegex(ELEMENTS, "(".repeat(100) + ".*" + ")".repeat(100)),
-            () -> callFunction("regexp_replace", List.of(TEXT, TEXT, TEXT), ELEMENTS, ".+", "\\&".repeat(100)))) {
+            () ->
+                callFunction(
+                    "regexp_replace",
+                    List.of(TEXT, TEXT, TEXT),
+                    ELEMENTS,
+                    ".+",
+                    "\\&".repeat(100)))) {
       assertThat(
               measureAllocatedBytes(
                   () ->

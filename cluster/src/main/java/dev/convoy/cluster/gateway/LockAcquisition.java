@@ -127,7 +127,8 @@ final class LockAcquisition {
    * it has only {@code waitingBlockers}, or while its confirmation is not yet needed.
    */
   private boolean tryEndSilentEpochs(List<LockRequest> blockers, Set<LockRequest> waitingBlockers) {
-    Set<Long> epochs = new HashSet<>(LockClient.arePredecessors(blockers) ? Set.of() : unconfirmedEpochs);
+    Set<Long> epochs =
+        new HashSet<>(LockClient.arePredecessors(blockers) ? Set.of() : unconfirmedEpochs);
     blockers.stream()
         .filter(blocker -> !waitingBlockers.contains(blocker))
         .forEach(blocker -> epochs.add(blocker.transaction().epoch()));

@@ -183,8 +183,7 @@ final class LockClient {
       return transport.call(nodeId, CONFIRM, confirmation, CONFIRMATION_TIMEOUT);
     }
     LockRequest request = confirmation.request();
-    boolean isCurrent =
-        table.getIndex() >= confirmation.index() && table.isQueued(request);
+    boolean isCurrent = table.getIndex() >= confirmation.index() && table.isQueued(request);
     CompletableFuture<?> read = isCurrent ? CompletableFuture.allOf() : reader.read();
     // A commit of an earlier process may be in flight, and this one does not know its locks.
     return read.thenCompose(_ -> lease.getEpoch())

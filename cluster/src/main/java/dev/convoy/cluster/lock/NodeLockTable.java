@@ -84,7 +84,10 @@ public final class NodeLockTable {
                 queue.positions().keySet()));
     queues.compute(relationId, (_, _) -> queue.requests().isEmpty() ? null : queue);
     confirmedRequests.get(relationId).removeAll(released);
-    localRequests.row(relationId).values().forEach(predecessors -> predecessors.removeAll(released));
+    localRequests
+        .row(relationId)
+        .values()
+        .forEach(predecessors -> predecessors.removeAll(released));
     for (LockRequest request : released) {
       CompletableFuture<Void> release = releases.remove(relationId, request);
       if (release != null) {
@@ -144,7 +147,11 @@ public final class NodeLockTable {
     }
     IndexedQueue queue = getQueue(request);
     return Optional.ofNullable(queue.positions().get(request))
-        .map(position -> queue.requests().subList(0, position).stream().filter(request::conflictsWith).toList());
+        .map(
+            position ->
+                queue.requests().subList(0, position).stream()
+                    .filter(request::conflictsWith)
+                    .toList());
   }
 
   /**

@@ -58,7 +58,8 @@ final class LockQueueProbeTest {
   @Test
   void scansTheQueueWithoutTheMonitor() throws Exception {
     List<LockRequest> queue = createExclusiveQueue(50);
-    FutureTask<Set<LockRequest>> scan = new FutureTask<>(() -> findWaitingBlockers(queue.getLast()));
+    FutureTask<Set<LockRequest>> scan =
+        new FutureTask<>(() -> findWaitingBlockers(queue.getLast()));
     synchronized (table) {
       Thread.startVirtualThread(scan);
       assertThat(scan.get(10, TimeUnit.SECONDS)).hasSize(48);

@@ -199,7 +199,12 @@ final class LockFailoverTest {
                   }));
           TestCluster.waitUntil(
               "the request waits",
-              () -> waiter.getLocks().getStatus().filter(status -> !status.waits().isEmpty()).isPresent());
+              () ->
+                  waiter
+                      .getLocks()
+                      .getStatus()
+                      .filter(status -> !status.waits().isEmpty())
+                      .isPresent());
         }
         AtomicInteger pollCount = new AtomicInteger();
         interceptor.setHandler(

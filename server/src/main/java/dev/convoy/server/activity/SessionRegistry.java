@@ -53,7 +53,11 @@ public final class SessionRegistry {
   record TemporarySchemas(List<String> names) {}
 
   private static final Endpoint<TemporarySchemas, TemporarySchemas> FIND_OPEN_SCHEMAS =
-      new Endpoint<>("session.findOpenSchemas", TrafficClass.INTERACTIVE, TemporarySchemas.class, TemporarySchemas.class);
+      new Endpoint<>(
+          "session.findOpenSchemas",
+          TrafficClass.INTERACTIVE,
+          TemporarySchemas.class,
+          TemporarySchemas.class);
   private static final Endpoint<Signal, SignalReply> SIGNAL =
       new Endpoint<>("session.signal", TrafficClass.INTERACTIVE, Signal.class, SignalReply.class);
   private static final Endpoint<ListRequest, ListReply> LIST =
@@ -82,7 +86,8 @@ public final class SessionRegistry {
         LIST,
         (_, request) ->
             CompletableFuture.completedFuture(new ListReply(listLocalSessions(request.owner()))));
-    transport.registerHandler(FIND_OPEN_SCHEMAS, (_, request) -> confirmOpenSchemas(request.names()));
+    transport.registerHandler(
+        FIND_OPEN_SCHEMAS, (_, request) -> confirmOpenSchemas(request.names()));
   }
 
   /** Adds a session. {@code disconnector} closes its connection, without blocking. */
@@ -162,17 +167,28 @@ public final class SessionRegistry {
     return replies.stream().flatMap(reply -> reply.join().sessions().stream()).toList();
   }
 
-  /** Returns those temporary {@code schemas} whose nodes confirm in time that their sessions exist. */
+  /**
+   * Returns those temporary {@code schemas} whose nodes confirm in time that their sessions exist.
+   */
   public Set<String> findOpenSchemas(Set<String> schemas) {
     List<CompletableFuture<TemporarySchemas>> replies =
-        schemas.stream().collect(Collectors.groupingBy(TemporarySchema::getNodeId)).entrySet().stream()
+        schemas.stream()
+            .collect(Collectors.groupingBy(TemporarySchema::getNodeId))
+            .entrySet()
+            .stream()
             .map(
                 node ->
                     transport
-                        .call(node.getKey(), FIND_OPEN_SCHEMAS, new TemporarySchemas(node.getValue()), TIMEOUT)
+                        .call(
+                            node.getKey(),
+                            FIND_OPEN_SCHEMAS,
+                            new TemporarySchemas(node.getValue()),
+                            TIMEOUT)
                         .exceptionally(_ -> new TemporarySchemas(List.of())))
             .toList();
-    return replies.stream().flatMap(reply -> reply.join().names().stream()).collect(Collectors.toSet());
+    return replies.stream()
+        .flatMap(reply -> reply.join().names().stream())
+        .collect(Collectors.toSet());
   }
 
   public void terminateAll() {
@@ -186,7 +202,8 @@ public final class SessionRegistry {
   }
 
   private CompletableFuture<TemporarySchemas> confirmOpenSchemas(List<String> schemas) {
-    Supplier<List<String>> openSchemas = () -> schemas.stream().filter(listTemporarySchemas()::contains).toList();
+    Supplier<List<String>> openSchemas =
+        () -> schemas.stream().filter(listTemporarySchemas()::contains).toList();
     return Futures.pollWhile(() -> !openSchemas.get().isEmpty(), CLOSE_POLL_INTERVAL, CLOSE_TIMEOUT)
         .thenApply(_ -> new TemporarySchemas(openSchemas.get()));
   }

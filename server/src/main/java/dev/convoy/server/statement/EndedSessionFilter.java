@@ -9,7 +9,10 @@ import java.util.stream.Collectors;
 record EndedSessionFilter(StatementContext context) {
   List<Securable> filterObjects(List<Securable> objects) {
     Set<String> schemas =
-        objects.stream().filter(Securable::isTemporary).map(Securable::schema).collect(Collectors.toSet());
+        objects.stream()
+            .filter(Securable::isTemporary)
+            .map(Securable::schema)
+            .collect(Collectors.toSet());
     Set<String> openSchemas = context.node().sessions().findOpenSchemas(schemas);
     return objects.stream()
         .filter(object -> !object.isTemporary() || openSchemas.contains(object.schema()))

@@ -199,10 +199,13 @@ record PrivilegeWriter(
     // The relations that stay lose their owner, so that they do not prevent DROP ROLE.
     List<Securable> remaining =
         listOwnedRelations(drop.roles(), TemporarySchema::isTemporary).stream()
-            .filter(relation -> relation.isTemporary() && !relation.schema().equals(temporarySchema))
+            .filter(
+                relation -> relation.isTemporary() && !relation.schema().equals(temporarySchema))
             .toList();
     for (Securable relation : new EndedSessionFilter(context).filterObjects(remaining)) {
-      store.putList(relation, store.readCatalog().getList(relation).withOwner(AccessControlList.DROPPED_OWNER_NAME));
+      store.putList(
+          relation,
+          store.readCatalog().getList(relation).withOwner(AccessControlList.DROPPED_OWNER_NAME));
     }
     // The drop also applies to the snapshot, so that must have the same relations.
     owned.forEach(relation -> store.requireSameRelation(relation, context.snapshot()));

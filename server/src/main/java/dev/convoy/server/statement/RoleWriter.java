@@ -223,7 +223,9 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
           "role \"%s\" cannot be dropped because a policy of table %s names it; use DROP OWNED first"
               .formatted(name, tables.getFirst().name()));
     }
-    List<Securable> objects = new EndedSessionFilter(context).filterObjects(listDependentObjects(store.readCatalog(), name, candidates));
+    List<Securable> objects =
+        new EndedSessionFilter(context)
+            .filterObjects(listDependentObjects(store.readCatalog(), name, candidates));
     if (!objects.isEmpty()) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

@@ -34,7 +34,8 @@ final class Arguments {
   }
 
   /** Successive calls may share {@code reservation}. */
-  Arguments(FunctionSignature signature, EvaluationContext context, GrowingReservation reservation) {
+  Arguments(
+      FunctionSignature signature, EvaluationContext context, GrowingReservation reservation) {
     this.reservation = reservation;
     this.signature = signature;
     this.context = context;

@@ -235,9 +235,7 @@ final class PatternFunctions {
   private static @Nullable Object mapFirstMatch(
       Arguments call, Function<RegexMatch, @Nullable Object> mapper) {
     RegexMatch match =
-        compileRegex(call, getFlagsWithoutGlobal(call))
-            .findMatches(encodeSubject(call))
-            .get();
+        compileRegex(call, getFlagsWithoutGlobal(call)).findMatches(encodeSubject(call)).get();
     return match == null ? null : mapper.apply(match);
   }
 

@@ -147,7 +147,8 @@ public final class SetFunctions {
     return values ->
         signature.isStrict() && values.stream().anyMatch(Objects::isNull)
             ? Collections.emptyIterator()
-            : (Iterator<?>) requireNonNull(overload.applyBody(signature, values, context, reservation));
+            : (Iterator<?>)
+                requireNonNull(overload.applyBody(signature, values, context, reservation));
   }
 
   private static Iterator<Object> createSeries(

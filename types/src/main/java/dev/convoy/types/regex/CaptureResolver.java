@@ -139,7 +139,9 @@ final class CaptureResolver {
         if (attempt.lengths().isEmpty()) {
           popAttempt(attempts);
         }
-        pushAttempt(attempts, new Attempt(attempt.number() + 1, position, body.findLengths(subject, position, end)));
+        pushAttempt(
+            attempts,
+            new Attempt(attempt.number() + 1, position, body.findLengths(subject, position, end)));
       }
     }
     clearGroups(body);

@@ -40,9 +40,9 @@ public final class Regex {
     Subject subject = new Subject(bytes, start, end);
     try {
       return endSearch.acceptsAnywhere(subject)
-        && (!root.traits.hasBackReference()
-            || findMatch(subject, new CaptureResolver(subject, groupCount, ignoresCase), start)
-                != null);
+          && (!root.traits.hasBackReference()
+              || findMatch(subject, new CaptureResolver(subject, groupCount, ignoresCase), start)
+                  != null);
     } finally {
       subject.releaseMemory();
     }
