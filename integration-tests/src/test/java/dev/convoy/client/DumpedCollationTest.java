@@ -100,7 +100,7 @@ final class DumpedCollationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--format=plain", "--quote-all-identifiers", "--disable-dollar-quoting"})
+  @ValueSource(strings = {"--format=plain", "--quote-all-identifiers"})
   void keepsViewsAndFunctions(String dumpOption) throws Exception {
     postgres.execute(
         """

@@ -1,8 +1,6 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.SqlParser;
-import dev.convoy.parser.syntax.Query;
-import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.types.SqlException;
@@ -18,19 +16,7 @@ public final class BodyTypeNames {
 
   /** Returns the names without their schemas; none if {@code definitionSql} is invalid. */
   public static Set<String> listNames(String definitionSql) {
-    List<Query> body;
-    try {
-      body =
-          SqlParser.parseStatements(definitionSql).stream()
-              .flatMap(
-                  parsed ->
-                      parsed.statement() instanceof Statement.CreateFunction function
-                          ? Stream.of(SqlParser.parseQuery(function.querySql()))
-                          : Stream.empty())
-              .toList();
-    } catch (SqlException _) {
-      return Set.of();
-    }
+    List<?> body = BodyReferences.parseDefinition(definitionSql).trees();
     // Any literal may be the input of a regtype.
     Stream<TypeName> literalTypes =
         definitionSql.toLowerCase(Locale.ROOT).contains("regtype")

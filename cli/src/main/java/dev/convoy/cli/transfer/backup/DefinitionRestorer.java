@@ -9,6 +9,7 @@ import static dev.convoy.cli.transfer.backup.StatementRunner.findFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.convoy.cli.migration.BackupMigration;
 import dev.convoy.cli.migration.SequenceUpgrade;
@@ -131,8 +132,9 @@ final class DefinitionRestorer {
     if (nextIndex.isEmpty()) {
       ViewOwners.createUnknownOwner(
           client, viewOwnersByLabel.values().stream().filter(this::isSelected).toList());
-      SharedSequences.requireOriginalNames(client, selector, selectedLabels);
-      for (Definition object : sharedObjects) {
+      List<Definition> releasedSequences =
+          SharedSequences.requireOriginalNames(client, selector, selectedLabels);
+      for (Definition object : Iterables.concat(sharedObjects, releasedSequences)) {
         if (SharedObjects.tryReuse(client, object, steps)) {
           progress.insertEntry(client, EntryKind.REUSED_OBJECT, object.table());
         }
@@ -193,7 +195,7 @@ final class DefinitionRestorer {
   /** Such a step must follow the one that gives the table the owner of the sequence. */
   private boolean ownsReusedSequence(Definition step) {
     return step.kind().equals("serial")
-        && sharedObjects.stream()
+        && selector.listSequences().stream()
             .anyMatch(
                 object ->
                     reusedLabels.contains(object.table())

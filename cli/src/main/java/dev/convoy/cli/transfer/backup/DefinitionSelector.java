@@ -8,7 +8,10 @@ import com.google.common.graph.Traverser;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import dev.convoy.optimizer.binder.BodyReferences;
 import dev.convoy.optimizer.binder.BodyTypeNames;
+import dev.convoy.plan.catalog.CallSignatures;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.format.ObjectKeys;
 import java.util.HashMap;
@@ -34,6 +37,7 @@ final class DefinitionSelector {
   private final ListMultimap<String, Definition> definitionsByLabel;
   private final List<Definition> usableObjects;
   private final Map<String, Set<String>> typeNamesByFunctionSql = new HashMap<>();
+  private final Map<String, BodyReferences> referencesByFunctionSql = new HashMap<>();
 
   DefinitionSelector(List<Definition> definitions) {
     definitionsByLabel = Multimaps.index(definitions, Definition::table);
@@ -58,6 +62,24 @@ final class DefinitionSelector {
         .filter(
             object -> !isOwnedByAny(object, labels) || !listOtherUsers(object, labels).isEmpty())
         .toList();
+  }
+
+  List<Definition> listSequences() {
+    return usableObjects.stream().filter(object -> object.kind().equals("sequence")).toList();
+  }
+
+  /** Returns the labels of the objects that are bound to {@code sequence}, except for its owner. */
+  List<String> listBorrowers(Definition sequence) {
+    return definitionsByLabel.values().stream()
+        .filter(user -> !user.table().equals(sequence.table()) && namesSequence(user, sequence))
+        .map(Definition::table)
+        .distinct()
+        .filter(label -> !isOwnedByAny(sequence, Set.of(label)))
+        .toList();
+  }
+
+  boolean hasOwner(Definition sequence) {
+    return isOwnedByAny(sequence, definitionsByLabel.keySet());
   }
 
   /** Returns the sequences that one of the tables {@code labels} owns. */
@@ -157,8 +179,43 @@ final class DefinitionSelector {
 
   private boolean usesObject(Definition user, Definition object) {
     boolean isNamed =
-        object.isTypeOrFunction() ? user.namesObject(object) : namesSequence(user, object);
+        switch (object.kind()) {
+          case "sequence" -> namesSequence(user, object) || passesSequenceName(user, object);
+          case "function" -> user.namesObject(object) && namesOverload(user, object);
+          default -> user.namesObject(object);
+        };
     return isNamed || (user.kind().equals("function") && containsWord(user.sql(), object));
+  }
+
+  /** The name after FUNCTION is that of {@code user} itself, which may be another overload. */
+  private static boolean namesOverload(Definition user, Definition function) {
+    TableLabel label = TableLabel.parse(function.table());
+    int signatureStart = label.name().lastIndexOf('(');
+    String name =
+        new ObjectReferences.Name(false, label.schema(), label.name().substring(0, signatureStart))
+            .toSql();
+    return Pattern.compile("(?<!\\w(?!\")|\\bFUNCTION )" + Pattern.quote(name) + "(?!\\w)")
+        .matcher(user.sql())
+        .results()
+        .anyMatch(
+            match ->
+                CallSignatures.canSelectOverload(
+                    user.sql().substring(match.end()), label.name().substring(signatureStart)));
+  }
+
+  /**
+   * A default, check or policy can name a sequence in a text value, which the catalog prints as it
+   * was written. Without a schema, it must be the first argument of nextval or a user's function.
+   */
+  private static boolean passesSequenceName(Definition user, Definition sequence) {
+    return !Set.of("function", "comment", "sequence").contains(user.kind())
+        && Pattern.compile(
+                "(?i)(?:'\"?%s\"?\\.|(?:nextval|currval|\\.[\\w\"]++(?: USING '[^']*+' )?)(?:\\(|CAST)++')\"?%s\"?'"
+                    .formatted(
+                        Pattern.quote(getSchema(sequence)),
+                        Pattern.quote(TableLabel.parse(sequence.table()).name())))
+            .matcher(user.sql())
+            .find();
   }
 
   private static boolean namesSequence(Definition user, Definition sequence) {
@@ -176,23 +233,29 @@ final class DefinitionSelector {
   private boolean containsWord(String functionSql, Definition object) {
     String name = TableLabel.parse(object.table()).name();
     if (object.kind().equals("sequence")) {
+      // A literal that is part of a computed name may have only the end of the schema.
       return findSequenceNames(functionSql, object)
-          .map(match -> match.group("schema"))
-          .anyMatch(
-              word ->
-                  word == null || getSchema(object).matches("(?is)(.*\\W)?" + Pattern.quote(word)));
+              .map(match -> match.group("schema"))
+              .anyMatch(word -> word == null || getSchema(object).matches("(?is).*" + Pattern.quote(word)))
+          && !getReferences(functionSql).excludesSequence(getSchema(object), name);
     }
     if (!object.kind().equals("function")) {
       return typeNamesByFunctionSql
           .computeIfAbsent(functionSql, BodyTypeNames::listNames)
           .contains(name);
     }
+    String functionName = name.substring(0, name.lastIndexOf('('));
     String pattern =
         "(?is)(?<!\\w)"
-            + Pattern.quote(name.substring(0, name.lastIndexOf('(')))
+            + Pattern.quote(functionName)
             + "\"?(?:\\s|/\\*.*?\\*/|--[^\\n]*+)*+\\(";
     int bodyStart = functionSql.indexOf(" AS '");
-    return bodyStart >= 0 && Pattern.compile(pattern).matcher(functionSql).find(bodyStart);
+    return bodyStart >= 0 && Pattern.compile(pattern).matcher(functionSql).find(bodyStart)
+        && !getReferences(functionSql).excludesFunction(getSchema(object), functionName);
+  }
+
+  private BodyReferences getReferences(String functionSql) {
+    return referencesByFunctionSql.computeIfAbsent(functionSql, BodyReferences::parseDefinition);
   }
 
   /**
