@@ -253,6 +253,60 @@ final class ImportedMeaningTest {
   }
 
   @Test
+  void refusesAnEncodingWithAnotherByteOrder() throws Exception {
+    String dump = "CREATE DATABASE shop WITH ENCODING = 'WIN1252' LOCALE = 'C';\n" + TABLE;
+    CommandResult refusal = importDump(dump);
+    assertThat(refusal.exitStatus()).isEqualTo(1);
+    assertThat(refusal.output()).contains("WIN1252", "--byte-order-text");
+    importDump(dump, "--byte-order-text").getCheckedOutput();
+  }
+
+  @Test
+  void readsNoRelationThatAnOmittedOneHides() throws Exception {
+    try {
+      String output =
+          importDump(
+                  """
+                  CREATE FUNCTION kept.get_rate() RETURNS integer LANGUAGE sql SET search_path TO 'kept', 'hidden' AS 'SELECT max(rates.rate) FROM rates';
+                  CREATE FUNCTION kept.get_any_rate() RETURNS integer LANGUAGE sql AS 'SELECT max(rate) FROM rates';
+                  CREATE FUNCTION kept.count_items() RETURNS bigint LANGUAGE sql SET search_path TO 'kept', 'hidden' AS $$SELECT count(*) FROM items_1$$;
+                  CREATE FUNCTION kept.get_fee() RETURNS integer LANGUAGE sql SET search_path TO 'kept', 'hidden'
+                      AS $$WITH rates AS (SELECT 1 AS rate) SELECT fee + rate FROM fees, rates$$;
+                  CREATE TABLE hidden.rates (
+                      rate integer
+                  );
+                  CREATE TABLE hidden.items_1 (
+                      kind integer
+                  );
+                  CREATE TABLE kept.items (
+                      kind integer
+                  )
+                  PARTITION BY LIST (kind);
+                  CREATE TABLE kept.items_1 (
+                      kind integer
+                  );
+                  ALTER TABLE ONLY kept.items ATTACH PARTITION kept.items_1 FOR VALUES IN (1);
+                  CREATE VIEW kept.current_rate AS SELECT kept.get_rate() AS rate;
+                  CREATE VIEW kept.current_fee AS SELECT kept.get_fee() AS fee;
+                  CREATE VIEW kept.rates WITH (security_invoker='true') AS SELECT rate FROM hidden.rates WHERE rate = 1;
+                  CREATE VIEW hidden.fees AS SELECT 10 AS fee;
+                  CREATE VIEW kept.fees AS SELECT 20 AS fee;
+                  INSERT INTO hidden.rates VALUES (2);
+                  """)
+              .getCheckedOutput();
+      assertThat(output).contains("left out: CREATE VIEW kept.current_rate");
+      client.assertFails("42P01", "SELECT kept.get_rate()");
+      client.assertFails("42P01", "SELECT kept.count_items()");
+      assertThat(client.queryValue("TABLE kept.current_fee")).isEqualTo("21");
+      client.execute("SET search_path = kept, hidden");
+      String rate = client.queryValue("SELECT get_any_rate()");
+      KnownIssues.expectFailure("steward-8", () -> assertThat(rate).isNotEqualTo("2"));
+    } finally {
+      client.execute("DROP SCHEMA IF EXISTS hidden CASCADE");
+    }
+  }
+
+  @Test
   void keepsTheDefaultCollationOfUnicode() throws Exception {
     importDump(
             UNICODE_DATABASE

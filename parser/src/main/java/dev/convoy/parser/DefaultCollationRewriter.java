@@ -228,7 +228,7 @@ public final class DefaultCollationRewriter {
     return tryParse(sql).map(tree -> rewriteTree(sql, tree, parameters)).orElse(sql);
   }
 
-  private static String quoteBody(StringContext original, String sql) {
+  static String quoteBody(StringContext original, String sql) {
     if (original.DOLLAR_STRING() == null) {
       return "'" + sql.replace("'", "''") + "'";
     }

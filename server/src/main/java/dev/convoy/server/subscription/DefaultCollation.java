@@ -28,9 +28,8 @@ record DefaultCollation(String sortLocale, String characterLocale, String encodi
     return isSupportedLocale(sortLocale) && isSupportedLocale(characterLocale) && hasUtf8Order();
   }
 
-  /** The collation C compares the bytes of the database's encoding. */
   private boolean hasUtf8Order() {
-    return encoding.matches("UTF8|LATIN1|SQL_ASCII");
+    return TypeMapping.hasUtf8Order(encoding);
   }
 
   boolean isUnicode() {

@@ -41,6 +41,11 @@ public final class TypeMapping {
     return type.matches("\"?xml\"?");
   }
 
+  /** Returns whether the bytes of {@code encoding}, which C compares, sort as those of UTF-8. */
+  public static boolean hasUtf8Order(String encoding) {
+    return encoding.matches("UTF8|LATIN1|SQL_ASCII");
+  }
+
   public static boolean isSupportedCollation(@Nullable String collation) {
     return collation == null || BYTE_ORDER_COLLATION.matcher(collation).matches();
   }

@@ -169,6 +169,7 @@ public final class DumpImporter {
       objects.protectBuiltInCalls();
     }
     parentByPartition.values().forEach(views::addPartitionedTable);
+    Sets.union(parentByPartition.keySet(), foreignTables).forEach(views::addTableWithoutCopy);
     if (!collation.isKept()) {
       // The definitions have used the default collation of the source, which may know all letters.
       client.keepArgumentCollation();

@@ -20,7 +20,10 @@ final class DumpedCollation {
       Pattern.compile(
           " (?<option>LOCALE|LC_COLLATE|LC_CTYPE|ICU_LOCALE|BUILTIN_LOCALE) = '(?<name>[^']*+)'");
 
+  private static final Pattern ENCODING = Pattern.compile(" ENCODING = '([^']*+)'");
+
   private final List<String> locales = new ArrayList<>();
+  private final List<String> encodings = new ArrayList<>();
   private final SourceDefinitions definitions = new SourceDefinitions();
   private final DefaultCollationRewriter rewriter = new DefaultCollationRewriter(definitions);
   private final boolean acceptsByteOrderText;
@@ -57,11 +60,12 @@ final class DumpedCollation {
     return keepsUnicode() ? rewriter.rewriteDefinition(sql) : sql;
   }
 
-  /** Records the locales if {@code sql} is CREATE DATABASE. */
+  /** Records the locales and the encoding if {@code sql} is CREATE DATABASE. */
   void collectStatement(String sql) {
     if (!sql.startsWith("CREATE DATABASE ")) {
       return;
     }
+    ENCODING.matcher(sql).results().forEach(match -> encodings.add(match.group(1)));
     List<MatchResult> options = LOCALE.matcher(sql).results().toList();
     // The locale of another provider replaces that of the C library.
     boolean hasProvider = options.stream().anyMatch(DumpedCollation::isProviderLocale);
@@ -91,6 +95,13 @@ final class DumpedCollation {
   }
 
   void refuseUnsupportedLocales(DumpReport report) {
+    for (String encoding : encodings) {
+      if (!TypeMapping.hasUtf8Order(encoding)) {
+        report.addRefusal(
+            "the database has the encoding %s, whose bytes sort differently from those of UTF-8; to compare and sort its text by the bytes of UTF-8, use --byte-order-text"
+                .formatted(encoding));
+      }
+    }
     listUnsupportedLocales()
         .forEach(
             locale ->

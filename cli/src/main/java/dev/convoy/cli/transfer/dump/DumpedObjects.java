@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.CallQualifier;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
+import dev.convoy.parser.BodyQualifier;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlException;
@@ -161,14 +162,14 @@ final class DumpedObjects {
     }
   }
 
-  private Definition addCollations(Definition definition) {
+  private Definition rewriteDefinition(Definition definition, DumpedViews views) {
     String sql = definition.formatCreation("CREATE", definition.name());
     try {
       return new Definition(
           definition.kind(),
           definition.schema(),
           definition.name(),
-          collation.addClauses(sql).substring(sql.length() - definition.restSql().length()));
+          collation.addClauses(BodyQualifier.qualifyRelations(sql, views::findHidingSchema)).substring(sql.length() - definition.restSql().length()));
     } catch (SqlException failure) {
       failures.put(definition, String.valueOf(failure.getMessage()));
       collationFailures.add(definition);
@@ -179,7 +180,7 @@ final class DumpedObjects {
   /** Passes each domain that the cluster refuses to {@code replacedDomains}. */
   void createObjects(DumpedDomains replacedDomains, DumpedViews views, DumpReport report)
       throws SQLException {
-    definitionsBySql.replaceAll((_, definition) -> addCollations(definition));
+    definitionsBySql.replaceAll((_, definition) -> rewriteDefinition(definition, views));
     for (Definition definition : definitionsBySql.values()) {
       if (definition.isFunction() && views.readsParentOnly(definition.restSql())) {
         failures.put(definition, DumpedViews.PARENT_ONLY_REASON);

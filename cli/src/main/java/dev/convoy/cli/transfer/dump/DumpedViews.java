@@ -56,6 +56,7 @@ final class DumpedViews {
 
   private final Map<String, Set<String>> changedColumnsByTable = new HashMap<>();
   private final Set<String> partitionedTables = new HashSet<>();
+  private final Set<String> tablesWithoutCopy = new HashSet<>();
 
   /** {@code namespaces} is where each relation of the dump was, once all of it has been read. */
   DumpedViews(
@@ -77,6 +78,33 @@ final class DumpedViews {
   /** Records a column that is left out, or has lost its type or collation. */
   void addChangedColumn(String table, String column) {
     changedColumnsByTable.computeIfAbsent(table, _ -> new HashSet<>()).add(column);
+  }
+
+  /** Records a partition or a foreign table. */
+  void addTableWithoutCopy(String table) {
+    tablesWithoutCopy.add(table);
+  }
+
+  /**
+   * Returns the first schema of {@code searchPath} that has {@code name}, if that relation may be
+   * left out and hides another one, which a function would then read instead.
+   */
+  Optional<String> findHidingSchema(List<String> searchPath, String name) {
+    List<String> schemas =
+        searchPath.stream()
+            .filter(
+                schema ->
+                    namespaces.containsKey(getLabel(schema, name))
+                        || tablesWithoutCopy.contains(getLabel(schema, name)))
+            .distinct()
+            .toList();
+    return schemas.stream()
+        .findFirst()
+        .filter(_ -> schemas.size() > 1)
+        .filter(
+            schema ->
+                definitions.containsKey(getLabel(schema, name))
+                    || tablesWithoutCopy.contains(getLabel(schema, name)));
   }
 
   /** Records a table that takes the rows of its partitions. */
