@@ -55,6 +55,8 @@ final class ImportedColumnTest {
         "public.date_source | scanner | --jobs=1 | scanner",
         "time | 9:30:00.25 pm | --jobs=1 | 21:30:00.25",
         "time | 08:00+02 | --round | 08:00:00",
+        "name | äääääääääääääääääääääääääääääääa | --jobs=1 | äääääääääääääääääääääääääääääääa",
+        "\"char\"[] | {a} | --jobs=1 | {a}",
         "bytea | '\" b\"' | --jobs=1 | \\x2062",
         "bytea | '\"\"' | --jobs=1 | \\x",
         "json | '\" [1] \"' | --jobs=1 | ' [1] '"
@@ -70,6 +72,9 @@ final class ImportedColumnTest {
     "day, 03/04/2027, --date-order",
     "due_day, 2027-04-03 08:00, --round",
     "price, 2.505, --round",
+    "name, ääääääääääääääääääääääääääääääää, 63 byte",
+    "\"char\", ab, 1 byte",
+    "\"char\"[], {ab}, 1 byte",
     "price[], {2.505}, --round",
     "time, 08:00+02, --round",
     "time, 2027-04-03 08:00, --round",

@@ -236,7 +236,9 @@ final class DefinitionSelector {
       // A literal that is part of a computed name may have only the end of the schema.
       return findSequenceNames(functionSql, object)
               .map(match -> match.group("schema"))
-              .anyMatch(word -> word == null || getSchema(object).matches("(?is).*" + Pattern.quote(word)))
+              .anyMatch(
+                  word ->
+                      word == null || getSchema(object).matches("(?is).*" + Pattern.quote(word)))
           && !getReferences(functionSql).excludesSequence(getSchema(object), name);
     }
     if (!object.kind().equals("function")) {
@@ -246,11 +248,10 @@ final class DefinitionSelector {
     }
     String functionName = name.substring(0, name.lastIndexOf('('));
     String pattern =
-        "(?is)(?<!\\w)"
-            + Pattern.quote(functionName)
-            + "\"?(?:\\s|/\\*.*?\\*/|--[^\\n]*+)*+\\(";
+        "(?is)(?<!\\w)" + Pattern.quote(functionName) + "\"?(?:\\s|/\\*.*?\\*/|--[^\\n]*+)*+\\(";
     int bodyStart = functionSql.indexOf(" AS '");
-    return bodyStart >= 0 && Pattern.compile(pattern).matcher(functionSql).find(bodyStart)
+    return bodyStart >= 0
+        && Pattern.compile(pattern).matcher(functionSql).find(bodyStart)
         && !getReferences(functionSql).excludesFunction(getSchema(object), functionName);
   }
 

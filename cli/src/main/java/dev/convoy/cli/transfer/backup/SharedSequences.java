@@ -50,8 +50,8 @@ final class SharedSequences {
   }
 
   /**
-   * A sequence that the backup lacks may be the missing {@code stored} if an earlier user of that is
-   * bound to it, or if it has the same name and a user in the original schema.
+   * A sequence that the backup lacks may be the missing {@code stored} if an earlier user of that
+   * is bound to it, or if it has the same name and a user in the original schema.
    */
   private static void rejectSuccessors(
       Definition stored, DefinitionSelector backup, DefinitionSelector cluster, Set<String> labels)
@@ -118,7 +118,8 @@ final class SharedSequences {
         .toList();
   }
 
-  private static SQLException createOwnerFailure(Definition stored, Definition current, String clause) {
+  private static SQLException createOwnerFailure(
+      Definition stored, Definition current, String clause) {
     return createFailure(
         stored,
         current,

@@ -235,7 +235,7 @@ public final class CsvFile implements TableFile {
 
   private Function<String, @Nullable String> createConverter(TableColumn column) {
     if (column.isString()) {
-      return value -> value;
+      return valueOptions.createConverter(column);
     }
     if (!column.labels().isEmpty()) {
       return value ->

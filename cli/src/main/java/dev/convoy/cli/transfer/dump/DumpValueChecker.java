@@ -21,6 +21,8 @@ import java.util.regex.Pattern;
 final class DumpValueChecker {
   private static final Pattern NAME = Pattern.compile(DumpSyntax.NAME);
 
+  private static final Pattern COPY_ESCAPE = Pattern.compile("\\\\(.)");
+
   /** A literal or a keyword in the rows of an INSERT, or the end of a row. */
   private static final Pattern VALUE = Pattern.compile("\\w?((?:'[^']*+')++)|[^\\s,()]++|\\)");
 
@@ -49,7 +51,8 @@ final class DumpValueChecker {
       String[] fields = line.split("\t", -1);
       for (int index = 0; index < fields.length; index++) {
         if (!fields[index].equals("\\N")) {
-          checkValue(index, fields[index]);
+          // Only the length of an escaped character matters.
+          checkValue(index, COPY_ESCAPE.matcher(fields[index]).replaceAll("$1"));
         }
       }
     }
@@ -60,7 +63,7 @@ final class DumpValueChecker {
     for (Matcher value = VALUE.matcher(rows); value.find(); index++) {
       String literal = value.group(1);
       if (literal != null) {
-        checkValue(index, literal.substring(1, literal.length() - 1));
+        checkValue(index, literal.substring(1, literal.length() - 1).replace("''", "'"));
       } else if (value.group().equals(")")) {
         index = -1;
       } else if (!Character.isLetter(value.group().charAt(0))) {

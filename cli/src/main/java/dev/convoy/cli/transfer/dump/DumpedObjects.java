@@ -169,7 +169,9 @@ final class DumpedObjects {
           definition.kind(),
           definition.schema(),
           definition.name(),
-          collation.addClauses(BodyQualifier.qualifyRelations(sql, views::findHidingSchema)).substring(sql.length() - definition.restSql().length()));
+          collation
+              .addClauses(BodyQualifier.qualifyRelations(sql, views::findHidingSchema))
+              .substring(sql.length() - definition.restSql().length()));
     } catch (SqlException failure) {
       failures.put(definition, String.valueOf(failure.getMessage()));
       collationFailures.add(definition);

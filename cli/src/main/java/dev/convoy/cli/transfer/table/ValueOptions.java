@@ -1,11 +1,14 @@
 package dev.convoy.cli.transfer.table;
 
+import com.google.common.base.Utf8;
 import dev.convoy.types.format.IntervalParser;
+import dev.convoy.types.format.Strings;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,6 +23,8 @@ public final class ValueOptions {
   private static final Pattern NUMERIC_TYPE = Pattern.compile("numeric\\(\\d+, ?(\\d+)\\)");
   private static final Pattern ARRAY_ELEMENT =
       Pattern.compile("\"([^\"]*)\"|(?!(?i:null)\\s*[,}])(?<=[{,\\s])[^{},\"\\s][^{},\"]*");
+  private static final Pattern ARRAY_ESCAPE = Pattern.compile("\\\\(?:\\\\[0-7]{3}|.)");
+  private static final Pattern OCTAL_BYTE = Pattern.compile("\\\\[0-7]{3}");
   private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
   private static final Pattern BARE_NUMBER = Pattern.compile("[+-]?[\\d.]*[1-9][\\d.]*([eE].*)?");
   private static final Pattern MIDNIGHT =
@@ -46,6 +51,9 @@ public final class ValueOptions {
    */
   public UnaryOperator<String> createConverter(TableColumn column) {
     String type = column.type();
+    if (type.matches("(name|\"char\")(\\[])?")) {
+      return value -> checkLength(value, type);
+    }
     if (type.endsWith("[]")) {
       TableColumn element = new TableColumn(column.name(), type.replace("[]", ""));
       return element.isString() || element.type().startsWith("json")
@@ -72,6 +80,26 @@ public final class ValueOptions {
       return value -> checkScale(value, scale, type);
     }
     return value -> value;
+  }
+
+  /** The input functions of name and "char" truncate, whereas that of varchar raises an error. */
+  private static String checkLength(String value, String type) {
+    int maxByteCount = type.startsWith("name") ? Strings.MAX_NAME_BYTES : 1;
+    Stream<String> elements =
+        type.endsWith("[]")
+            ? ARRAY_ELEMENT
+                .matcher(ARRAY_ESCAPE.matcher(value).replaceAll("_"))
+                .results()
+                .map(match -> match.group(1) != null ? match.group(1) : match.group().strip())
+            : Stream.of(value);
+    if (elements
+        .filter(element -> maxByteCount > 1 || !OCTAL_BYTE.matcher(element).matches())
+        .anyMatch(element -> Utf8.encodedLength(element) > maxByteCount)) {
+      throw new IllegalArgumentException(
+          "the type %s holds only %d byte(s) in a value; change the column's type"
+              .formatted(type, maxByteCount));
+    }
+    return value;
   }
 
   private static UnaryOperator<String> createArrayConverter(UnaryOperator<String> converter) {
