@@ -11,12 +11,12 @@ On node processes, 6 of the 9 rows disappeared, and `convoy.data_loss` was empty
 
 - Its last entry is from a term that a running quorum has not reached.
 - It has more entries of a term than that term's leader.
-- One of its last 8 entries differs from the leader's entry at the same position.
+- An entry differs from the leader's at one of the last 8 positions that both logs have. Comparing only the end of the local log missed a leader that had changed its term earlier.
 
 The files get a group id that no map has, so the recovery of replaced shards copies them to recovered tables.
 
 **What stays open.** If the peers restart with the returning node, the later log still wins: they look like older backups, which it must repair. A returning log that is behind is truncated without a recovered table, unless the third rule finds it.
-Two logs that end with 8 equal entries, or with a snapshot, are still taken for one.
+Two logs are still taken for one if those 8 entries are equal, or a snapshot covers them.
 
 **Rejected.** A new metadata era at each start from copied directories would order the histories, but it skips 2^40 values of every `bigint` sequence when directories are only moved, and misses images.
 A recovered table for every log that is behind would copy whole shards after each ordinary loss.
@@ -24,4 +24,4 @@ A recovered table for every log that is behind would copy whole shards after eac
 **Test.** `RestoredClusterTest.keepsTheRowsOfBothHistoriesWhenADiscardedDiskReturns` and `setsAsideALogWithOtherEntriesInTheSameTerm`, both seen failing without the fix.
 `KnownDiskIssueTest.replacesLaterRowsByThoseOfDiscardedDiskAfterRestartOfAllNodes` is expected to fail. The simulation has the first two rules.
 
-**Cost.** In a cluster that has accepted a loss of metadata, a shard replica that starts beside a leader reads up to 8 of its entries. Not measured.
+**Cost.** In a cluster that has accepted a loss of metadata, a shard replica that starts beside a leader reads up to 8 of its entries, after a binary search if the logs end differently. Not measured.

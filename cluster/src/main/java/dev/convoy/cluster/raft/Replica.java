@@ -532,9 +532,11 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   private boolean differsFromLeader(Map<Integer, ReplicaStatus> replies) {
-    LogComparison comparison = new LogComparison(host, groupId, getSession().disk().getLog());
+    RaftLog log = getSession().disk().getLog();
     return replies.entrySet().stream()
-        .anyMatch(reply -> reply.getValue().isLeader() && comparison.differsFrom(reply.getKey()));
+        .filter(reply -> reply.getValue().isLeader())
+        .anyMatch(
+            reply -> new LogComparison(host, groupId, log, reply.getKey()).hasDifferentEntry());
   }
 
   private RecoveryDecision.Start requireStart(RecoveryDecision decision) {

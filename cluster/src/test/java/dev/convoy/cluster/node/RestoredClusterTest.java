@@ -139,8 +139,11 @@ final class RestoredClusterTest {
     }
   }
 
-  @Test
-  void setsAsideALogWithOtherEntriesInTheSameTerm(@TempDir Path directory) throws IOException {
+  /** With added entries, the log of node 3 ends at a position that the leader lacks. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void setsAsideALogWithOtherEntriesInTheSameTerm(int addedCount, @TempDir Path directory)
+      throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       accounts.commitInsert(1, 0, 1);
@@ -155,9 +158,15 @@ final class RestoredClusterTest {
       long sharedIndex = cluster.getReplica(3, 0).getLastPosition().index();
       waitUntilResolved(cluster, accounts.commitInsert(1, 1, 2));
       cluster.stop(3);
+      if (addedCount > 0) {
+        cluster.stop(1, 2);
+        cluster.start(1, 2);
+        TestCluster.waitUntil(
+            "a majority serves", () -> catchThrowable(() -> accounts.read(1)) == null);
+      }
       accounts.commitInsert(1, 2, 3);
       ForeignEntries.replaceEntries(
-          cluster.getDirectory(3).resolve("replicas/shard-0/log"), sharedIndex);
+          cluster.getDirectory(3).resolve("replicas/shard-0/log"), sharedIndex, addedCount);
       cluster.start(3);
       cluster.waitUntilUp();
 

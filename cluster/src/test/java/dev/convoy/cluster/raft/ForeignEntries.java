@@ -12,14 +12,18 @@ import java.util.List;
 public final class ForeignEntries {
   private ForeignEntries() {}
 
-  /** Replaces the entries after {@code lastKeptIndex} by empty ones at the same positions. */
-  public static void replaceEntries(Path logDirectory, long lastKeptIndex) throws IOException {
+  /**
+   * Replaces the entries after {@code lastKeptIndex} by empty ones at the same positions, and
+   * appends {@code addedCount} more in the last term.
+   */
+  public static void replaceEntries(Path logDirectory, long lastKeptIndex, int addedCount)
+      throws IOException {
     RaftLog log = new RaftLog(new StoredLog(logDirectory));
     try {
       List<LogEntry> entries = new ArrayList<>();
-      for (long index = lastKeptIndex + 1; index <= log.getLastLogIndex(); index++) {
+      for (long index = lastKeptIndex + 1; index <= log.getLastLogIndex() + addedCount; index++) {
         LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_NO_OP);
-        entry.setId(new LogId(index, log.getTerm(index)));
+        entry.setId(new LogId(index, log.getTerm(Math.min(index, log.getLastLogIndex()))));
         entries.add(entry);
       }
       log.removeAfter(lastKeptIndex);
