@@ -13,4 +13,4 @@ That stays refused, and so do conditions, `IN`, `ON CONFLICT`, and an uncorrelat
 
 **Test.** `subquery_sequence_order.slt`, which failed without the fix.
 
-**Cost.** None.
+**Cost.** If the subqueries of one row call `setval` twice in a row and `nextval` twice in a row for one sequence, `SequenceRequests` still raises 0A000, now after the earlier calls.

@@ -62,17 +62,20 @@ final class GuardedSequenceCalls {
     if (!(rewritten instanceof Apply apply) || !isSubquery(apply)) {
       return rewritten;
     }
+    // The spools of rewritten inputs hide their row counts.
+    Apply original = (Apply) node;
     boolean hasGuard = !apply.guard().equals(Constant.TRUE);
     if (context.properties.isCorrelated(apply.right())) {
       return hasGuard
           ? apply.withInputs(List.of(apply.left(), addRowGuard(apply.right(), apply.guard())))
           : apply;
     }
-    if (followsCalls(apply)) {
+    if (followsCalls(original)) {
       return guardUncorrelated(apply, call -> SequenceOrder.findCall(call) != null);
     }
-    boolean mayBeUnread = hasGuard || !hasRow(apply.left());
-    return mayBeUnread && (SequencePipeline.setsSequence(apply.right()) || canGuardNextval(apply))
+    boolean mayBeUnread = hasGuard || !hasRow(original.left());
+    return mayBeUnread
+            && (SequencePipeline.setsSequence(apply.right()) || canGuardNextval(original))
         ? guardUncorrelated(apply, SequencePipeline::isChange)
         : apply;
   }
