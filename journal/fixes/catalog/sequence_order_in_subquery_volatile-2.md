@@ -13,6 +13,7 @@ Partly open. Found by the developer around binding-2, and confirmed against Post
 | `INSERT INTO u SELECT $1 RETURNING h($1)`, for a column of a domain | Overload for the domain | For its base type | Fixed |
 | `INSERT INTO u SELECT $1 WHERE false`, with an invalid value | 23514 | No error | Open if `$1` occurs once |
 | `SELECT (SELECT nextval('s') + 0 * id) FROM t` | In the order of the scan | Any order | Open |
+| `SELECT nextval('s'), coalesce(nextval('s'), (SELECT max(id) FROM t))` | 30, 31 | 31, 30 | Open: the guard of the subquery is computed first; no fix was tried |
 | `SELECT * FROM (SELECT nextval('s') FROM t ORDER BY id) q LIMIT 1` | One call | Four calls | Open |
 | `SELECT setval(n, 70), (SELECT setval(m, 80) FROM b) FROM a`, where `n` and `m` are both `'s'` | Ends at 80 | Ends at 70 | Open |
 
