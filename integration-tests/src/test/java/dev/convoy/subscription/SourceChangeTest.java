@@ -488,6 +488,46 @@ class SourceChangeTest {
   }
 
   @Test
+  void extendsReplacedEnumThatViewReads() throws SQLException {
+    changeSource(ENUM_TABLE);
+    createSubscription("");
+    convoy.execute("CREATE VIEW report AS SELECT v, w FROM t WHERE v > 'a'");
+    changeSource(
+        """
+        CREATE TYPE next AS ENUM ('a', 'new', 'b', 'c');
+        ALTER TABLE t ALTER v TYPE next USING v::text::next, ALTER w TYPE next[] USING w::text::next[];
+        DROP TYPE e; ALTER TYPE next RENAME TO e; INSERT INTO t VALUES ('new')
+        """);
+    assertSameRows("SELECT v, w, enum_range(v), enum_range(NULL::e) FROM t");
+    assertThat(convoy.queryRows("SELECT v FROM report ORDER BY v")).containsExactly("new", "b");
+    changeSource(
+        "ALTER TYPE e RENAME TO old; CREATE TYPE e AS ENUM ('a', 'new', 'b', 'c', 'd'); ALTER TABLE t ADD x e DEFAULT 'd'");
+    assertSameRows("SELECT v, x, enum_range(v), enum_range(x) FROM t");
+  }
+
+  @Test
+  void combinesTruncatesOfBacklog() throws SQLException {
+    changeSource(ONE_PARTITION + "CREATE TABLE rates (id int, note text)");
+    createSubscription("");
+    convoy.execute("CREATE INDEX ON rates (id); CREATE INDEX ON rates (note)");
+    convoy.execute("ALTER SUBSCRIPTION " + name + " DISABLE");
+    changeSource(
+        "DO 'BEGIN FOR n IN 1..3000 LOOP TRUNCATE rates; INSERT INTO rates VALUES (n); END LOOP; END'");
+    String lsnSql = "SELECT applied_lsn FROM convoy.subscriptions WHERE name = '" + name + "'";
+    String startLsn = convoy.queryValue(lsnSql);
+    convoy.execute("ALTER SUBSCRIPTION " + name + " ENABLE");
+    // After each change of the catalog, the subscriber's transaction repeats its own schema
+    // changes.
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(40).toNanos();
+    while (convoy.queryValue(lsnSql).equals(startLsn)) {
+      assertThat(System.nanoTime()).isLessThan(deadlineNanos);
+      convoy.execute("CREATE SEQUENCE unrelated");
+      convoy.execute("DROP SEQUENCE unrelated");
+    }
+    assertSameRows("TABLE rates");
+  }
+
+  @Test
   void renamesTableOfPartialIndex() throws SQLException {
     changeSource("CREATE TABLE t AS SELECT id, 't' AS kind FROM generate_series(1, 2) id");
     createSubscription("");

@@ -281,6 +281,30 @@ class SourceTransactionTest {
     }
   }
 
+  /** REINDEX stops all four connections before the last partition. */
+  @Test
+  void repeatsCopyIfPartitionIsRenamed() throws Exception {
+    source.execute("CREATE TABLE notes (id int PRIMARY KEY) PARTITION BY LIST (id)");
+    for (int id = 1; id <= 4; id++) {
+      source.execute("CREATE TABLE part_%d PARTITION OF notes FOR VALUES IN (%1$d)".formatted(id));
+    }
+    source.execute("CREATE TABLE rest PARTITION OF notes DEFAULT; INSERT INTO notes VALUES (5)");
+    createSubscription("TABLE notes");
+    try (SqlClient local = new SqlClient(cluster.connect(1));
+        SqlClient barrier = new SqlClient(server.connect())) {
+      pauseCopy(local, "notes");
+      barrier.execute("BEGIN");
+      for (int id = 1; id <= 4; id++) {
+        barrier.execute("REINDEX INDEX part_" + id + "_pkey");
+      }
+      local.execute("COMMIT");
+      SourceServer.waitForRow(
+          source, "SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(*) = 4");
+      source.execute("ALTER TABLE rest RENAME TO renamed");
+    }
+    SourceServer.assertSameRows(source, convoy, "feed", "TABLE notes");
+  }
+
   @Test
   void followsPartitionsIfEachLockScanOverlapsCommit() throws Exception {
     source.execute(

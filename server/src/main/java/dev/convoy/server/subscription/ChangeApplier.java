@@ -44,6 +44,12 @@ final class ChangeApplier {
   private final Map<Long, Optional<Layout>> layoutsByOid = new HashMap<>();
   private final Map<Long, PendingChanges> changesByRelationId = new TreeMap<>();
 
+  /**
+   * The tables to truncate before their buffered changes are written. Each TRUNCATE is a schema
+   * change, which the transaction repeats whenever the catalog has changed.
+   */
+  private final Set<Long> truncatedRelationIds = new TreeSet<>();
+
   /** The replica identities of the described partitions, by the OIDs of root and partition. */
   private final Table<Long, Long, Set<String>> partitionIdentities = HashBasedTable.create();
 
@@ -208,7 +214,7 @@ final class ChangeApplier {
             .toList()) {
       schema.requireWholeTable(relationId, oids);
       changesByRelationId.remove(relationId);
-      definitions.truncateTable(relationId);
+      truncatedRelationIds.add(relationId);
     }
   }
 
@@ -218,6 +224,8 @@ final class ChangeApplier {
   }
 
   void writeChanges() {
+    truncatedRelationIds.forEach(definitions::truncateTable);
+    truncatedRelationIds.clear();
     if (changesByRelationId.isEmpty()) {
       return;
     }

@@ -15,13 +15,16 @@ import dev.convoy.types.EnumType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains a local enum for each enum of the source. The subscribed columns identify it; only a
@@ -34,12 +37,25 @@ final class EnumWriter {
   /** Has the last written definition of each enum. */
   private final Map<EnumDefinition, Long> writtenTypeIds = new HashMap<>();
 
+  /** The enums of all published columns in the snapshot of a copy; null without a snapshot. */
+  private @Nullable List<EnumDefinition> snapshotDefinitions;
+
   /** A subscribed column stores the source's enum {@code source} as the local {@code typeId}. */
   private record Usage(EnumDefinition source, long typeId) {}
 
   EnumWriter(SubscriberSession session, Subscription subscription) {
     this.session = session;
     this.subscription = subscription;
+  }
+
+  /** {@code tables} are all published tables in the snapshot of a copy. */
+  void setSnapshotTables(Collection<PublishedTable> tables) {
+    snapshotDefinitions =
+        tables.stream()
+            .flatMap(table -> table.attributes().stream())
+            .map(PublishedTable.Attribute::enumDefinition)
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   /**
@@ -105,8 +121,20 @@ final class EnumWriter {
     if (isUsedElsewhere(typeId)) {
       return createEnum(definition, findUnusedName(definition));
     }
+    // A view would prevent a new type of the columns, and new labels have the same effect.
+    List<String> localLabels = getLabels(typeId);
+    if (definition.labels().stream().filter(localLabels::contains).toList().equals(localLabels)
+        && usages.stream()
+            .noneMatch(usage -> usage.typeId() == typeId && mayBePublished(usage.source()))) {
+      return typeId;
+    }
     alterEnum(typeId, "RENAME TO " + SourceConnection.quoteName(findUnusedName(definition)));
     return createEnum(definition, definition.name());
+  }
+
+  private boolean mayBePublished(EnumDefinition definition) {
+    return snapshotDefinitions == null
+        || snapshotDefinitions.stream().anyMatch(definition::isSameType);
   }
 
   private List<Usage> listUsages() {

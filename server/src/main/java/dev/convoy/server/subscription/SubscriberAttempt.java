@@ -198,6 +198,7 @@ record SubscriberAttempt(
       Map<Long, PublishedTable> published = getCatalog(reader).readTables();
       Map<Long, SubscribedTable> tables = subscription.listTables(session.readCatalog());
       TableDefinitions definitions = createDefinitions();
+      definitions.enums().setSnapshotTables(published.values());
       Map<Long, SubscribedTable> intactTables =
           Maps.filterValues(tables, table -> !table.needsCopy());
       if (!intactTables.isEmpty()) {

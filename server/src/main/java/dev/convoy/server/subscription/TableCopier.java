@@ -239,7 +239,16 @@ record TableCopier(
 
   /** A table that was truncated or rewritten after the snapshot would appear empty in it. */
   private void lockHeap(SourceConnection connection, Range range) {
-    connection.executeSql("SELECT FROM ONLY " + range.heapName() + " LIMIT 0");
+    try {
+      connection.executeSql("SELECT FROM ONLY " + range.heapName() + " LIMIT 0");
+    } catch (SqlException failure) {
+      // With a cause, the subscriber would see the SQLSTATE of the source.
+      throw failure.getState() == SqlState.UNDEFINED_TABLE
+          ? new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "source table " + range.heapName() + " was renamed or dropped during the copy")
+          : failure;
+    }
     if (!connection
         .queryTexts(
             "SELECT pg_relation_filenode(?::text::regclass) = ?",
