@@ -83,6 +83,7 @@
 - [optimizer-3: a skewed join lost the keys that hash like NULL](execution/null_hash_in_skewed_join_optimizer-3.md)
 - [values-5: a window over wide rows failed instead of spilling](execution/pages_of_wide_rows_values-5.md)
 - [K56: a frequent key failed some range joins with 53200](execution/range_joins_on_oversized_keys_K56.md)
+- [capacity-1: regular expressions on wide values exhausted the heap](execution/regular_expression_memory_capacity-1.md)
 - [optimizer-3: sequence functions made a request for each row](execution/requests_of_sequences_optimizer-3.md)
 - [memory-1: a recursive query ran out of memory that it no longer used](execution/reservations_of_each_iteration_memory-1.md)
 - [K57: one worker does most of the work of some queries](execution/single_worker_K57.md)
@@ -224,6 +225,7 @@
 - [disks-4: one corrupt block of the shared log erased all later ones](recovery/corrupt_shared_block_disks-4.md)
 - [K29: the cluster waits after a crash beside a node that is down](recovery/crash_beside_down_node_K29.md)
 - [N4: a damaged last commit was dropped with a warning](recovery/damaged_commit_after_power_loss_N4.md)
+- [salvage-1: a disk of a discarded history replaced later rows](recovery/discarded_disk_replaces_rows_salvage-1.md)
 - [simulation-1: one lost disk during a member change stopped the metadata group](recovery/disk_loss_during_member_change_simulation-1.md)
 - [journey-2: a replica that lacked a commit was `up`](recovery/diverged_replica_is_up_journey-2.md)
 - [survivors-4: a survivor kept a dropped table that had a pending write](recovery/dropped_table_with_pending_rows_survivors-4.md)
@@ -253,6 +255,7 @@
 - [replay-2: a data node ignored its mark after a restore from before finalization](recovery/mark_ignored_for_format_4_replay-2.md)
 - [replay-6: a node that returned to its former machine stopped a restored cluster](recovery/mark_on_former_machine_replay-6.md)
 - [ledger-4: a deleted segment of a running replica stopped the truncation of its log](recovery/missing_mapped_segment_ledger-4.md)
+- [salvage-2: a starting node deleted the evidence of stopped nodes on its machine](recovery/old_marks_deleted_salvage-2.md)
 - [ledger-2: accept-data-loss committed a prefix of a transaction](recovery/partial_commit_after_loss_ledger-2.md)
 - [ledger-7: after a loss of metadata, an index was rebuilt from a lagging replica](recovery/read_before_loss_entry_ledger-7.md)
 - [N29: a repair deleted the last intact copy of a segment](recovery/repair_deletes_last_segment_N29.md)
@@ -272,6 +275,7 @@
 - [audit-1: a role change waited for the leader's stalled disk](recovery/role_change_on_stalled_disk_audit-1.md)
 - [erasure-4: a backup under a leader of 0.3.0 reported that there was no leader](recovery/sequence_backup_under_old_leader_erasure-4.md)
 - [recovery-8: a shard whose members were all abandoned never served again](recovery/shard_without_survivor_recovery-8.md)
+- [chronicle-1: blocks of the shared log were replayed after a rollback and a second upgrade](recovery/shared_log_after_rollback_chronicle-1.md)
 - [K3, K4: an operator's command lost writes silently](recovery/silent_operator_commands_K3.md)
 - [recover-7: one start with a corrupt key block lost a whole shard](recovery/skipped_entries_in_checkpoint_recover-7.md)
 - [network-1: a node that restarted behind a slow link never caught up](recovery/slow_catch_up_network-1.md)
@@ -392,6 +396,7 @@
 - [design-1: a superuser's `REFRESH` ran the owner's query with its own privileges](catalog/refresh_as_superuser_design-1.md)
 - [access-18: a superuser's `REFRESH` let a role read `convoy_index`](catalog/refresh_read_index_storage_access-18.md)
 - [access-8: `REFRESH` read a schema without `USAGE`](catalog/refresh_without_schema_usage_access-8.md)
+- [evaluation-3: `setval` was refused in statements that 0.3.0 answered](catalog/refused_setval_of_one_row_evaluation-3.md)
 - [`convoy credentials` replaced the authority and the password](catalog/reissued_credentials.md)
 - [Privileges followed a name, and not a relation](catalog/relation_identity_clients-1.md)
 - [design-5: renaming a function or type changed the meaning of views, policies and bodies](catalog/rename_changes_implied_names_design-5.md)
@@ -399,7 +404,9 @@
 - [tally-1: concurrent reservations made a cyclic sequence repeat its values early](catalog/reservations_wrapped_a_cycle_tally-1.md)
 - [rename-2: a function took the columns of a later table with the name of its result table](catalog/result_table_name_reused_rename-2.md)
 - [design-17: a rewrite failed on a NOT VALID check of another column's domain](catalog/rewrite_checks_not_valid_domain_design-17.md)
+- [capacity-2: `DROP ROLE` ignored the temporary tables of open sessions](catalog/role_of_open_temporary_table_capacity-2.md)
 - [rename-6: a rollback undid `setval` in three cases where PostgreSQL keeps it](catalog/rollback_undoes_setval_rename-6.md)
+- [capacity-3: the commit of a large schema rename delays all statements](catalog/schema_rename_delays_statements_capacity-3.md)
 - [stress-6: Renaming a schema with thousands of tables stopped the cluster](catalog/schema_rename_policy_check_stress-6.md)
 - [conduit-7: a function's body resolved names in other schemas than in PostgreSQL](catalog/search_path_of_function_conduit-7.md)
 - [volatile-2: subqueries and sequence calls run in another order than in PostgreSQL](catalog/sequence_order_in_subquery_volatile-2.md)
@@ -462,6 +469,7 @@
 - [connector-4: Queries over large JSON and array values filled the heap](sql/elements_of_large_values_connector-4.md)
 - [suites-3: a subquery did not match the same one in GROUP BY](sql/equal_subqueries_in_group_by_suites-3.md)
 - [tally-6: an equivalent search path moved a prepared literal, and a function could not be replaced](sql/equivalent_search_path_tally-6.md)
+- [evaluation-2: `COLLATE "C"` on one branch was ignored](sql/explicit_collation_of_branch_evaluation-2.md)
 - [values-6, values-10, optimizer-6, suites-4: floating-point results in another order of operations](sql/floating_point_order_values-6.md)
 - [user-9: Four differences in casts, whole rows and collations](sql/four_differences_in_casts_user-9.md)
 - [conduit-9: four small differences from PostgreSQL](sql/four_small_differences_conduit-9.md)
@@ -488,7 +496,8 @@
 - [user-6: `nextval` ignored the `ORDER BY` of a subquery](sql/nextval_ignores_order_by_user-6.md)
 - [values-2, clients-13: `nullif` of a `char(n)` column fails with XX000](sql/nullif_of_char_values-2.md)
 - [values-8: The alias of a function with rows of one column was that column](sql/one_column_row_values-8.md)
-- [leads-distinct: `ORDER BY` does not match a `DISTINCT` subquery that has other qualifiers](sql/order_by_respelled_subquery_leads-distinct.md)
+- [](sql/order_by_respelled_subquery_leads-distinct.md)
+- [evaluation-4: rows of `VALUES` with a subquery were inserted last](sql/order_of_values_with_subquery_evaluation-4.md)
 - [values-3: Under `C.utf8`, `ILIKE` kept the padding of a `char(n)` pattern](sql/padded_ilike_pattern_values-3.md)
 - [design-14: a parameter of a domain type was not checked](sql/parameter_of_domain_not_checked_design-14.md)
 - [Five silent differences of the parser and binder](sql/parser_differences_plain-6.md)
@@ -499,6 +508,7 @@
 - [A `regtype` did not equal another spelling of its type](sql/regtype_aliases_dialect-2.md)
 - [K23: the last digit, and the differences that remain](sql/remaining_differences_K23.md)
 - [access-5, access-7, templates-1: a repeated time literal breaks a view, and with it a restore](sql/repeated_time_literal_access-5.md)
+- [evaluation-1: `UPDATE ... RETURNING $1` returned the parameter as the column's domain had changed it](sql/returned_parameter_of_update_evaluation-1.md)
 - [`pg_terminate_backend` in a condition ends sessions that PostgreSQL spares](sql/side_effects_in_conditions_swaps-4.md)
 - [Functions with side effects were called for the wrong rows](sql/side_effects_of_functions_orm-2.md)
 - [values-6: Six differences in domains, collations, `json` and `time`](sql/six_differences_in_values_values-6.md)
@@ -572,6 +582,7 @@
 
 - [A backup omitted the memberships of `convoy`](transfer/administrator_memberships_in_backups.md)
 - [connector-2: a large backlog was retried without end, and without an error](transfer/backlog_exceeds_node_memory_connector-2.md)
+- [adapter-1: A backlog of TRUNCATEs took quadratic time](transfer/backlog_of_truncates_is_quadratic_adapter-1.md)
 - [access-3: `backup` called another role's functions as the superuser](transfer/backup_calls_overloads_access-3.md)
 - [recover-2: a stalled `backup` corrupted the backup that `--resume` had finished](transfer/backup_directory_lock_recover-2.md)
 - [operator-4: a backup that was taken during a failing index build could not be restored](transfer/backup_of_a_failing_index_operator-4.md)
@@ -603,6 +614,7 @@
 - [upkeep-leads: a dump with CRLF changed its literals, and a compressed one was read as CSV](transfer/converted_or_compressed_dump_upkeep-leads.md)
 - [interval-3: A copy retries a row that cannot fit in the heap](transfer/copied_row_exceeds_heap_interval-3.md)
 - [leads-10: a copy and the source's commits waited for each other](transfer/copy_deadlocks_with_synchronous_commit_leads-10.md)
+- [steward-2: `restore --table` still copied a live shared sequence](transfer/copy_of_a_live_shared_sequence_steward-2.md)
 - [stream-1: a copy omitted a column that was dropped after its snapshot](transfer/copy_omits_dropped_column_stream-1.md)
 - [interval-2: A copy never ended beside TRUNCATE or GRANT on the source](transfer/copy_repeats_without_rename_interval-2.md)
 - [subscriptions-19: a copy committed without another table's schema change](transfer/copy_skips_schema_change_subscriptions-19.md)
@@ -619,6 +631,7 @@
 - [final-1: a partitioned table without partitions cancels the column lists of its siblings](transfer/empty_partition_cancels_column_list_final-1.md)
 - [backups-7: a table answered as empty at the start of a repository restore](transfer/empty_table_before_restore_backups-7.md)
 - [final-2: a table without partitions made CREATE SUBSCRIPTION fail](transfer/empty_table_refuses_subscription_final-2.md)
+- [steward-7: the text of a dumped WIN1252 database sorted differently](transfer/encoding_of_a_dumped_database_steward-7.md)
 - [backups-14: a repository restore gave a materialized view's rows other enum labels](transfer/enum_keys_of_a_view_backups-14.md)
 - [operator-9: `import` committed, and then exited with 1](transfer/failure_after_commit_operator-9.md)
 - [backups-17: a restore continued one whose table was gone, and restored nothing](transfer/finished_restore_state_backups-17.md)
@@ -630,7 +643,9 @@
 - [runbook-10: `restore --table` refused an unchanged function of a backup of 0.3.0](transfer/function_of_an_earlier_backup_runbook-10.md)
 - [runbook-13: a restore widened access through an owner](transfer/function_of_another_owner_runbook-13.md)
 - [custody-4: release 0.3.0 could not restore a backup from before finalization](transfer/function_path_after_rollback_custody-4.md)
+- [steward-5: an imported policy read a changed column through a function](transfer/function_reads_changed_column_steward-5.md)
 - [probe-2: after a rollback, `restore --table` refused an unchanged function](transfer/function_refused_after_rollback_probe-2.md)
+- [steward-6: an imported function took a built-in operator for the user's](transfer/function_uses_omitted_operator_steward-6.md)
 - [runbook-4: `restore --table` did not recognize an equal function](transfer/function_with_another_type_id_runbook-4.md)
 - [assumptions-2: a key with a generated column matched another row](transfer/generated_key_changes_wrong_row_assumptions-2.md)
 - [upgrades-1: a backup with grants to 400 roles on 40 tables could not be restored](transfer/grants_to_many_roles_upgrades-1.md)
@@ -674,6 +689,7 @@
 - [wire-8: a slot that was created again after a failover was accepted](transfer/new_slot_after_failover_wire-8.md)
 - [subscriptions-14: a new table of a publication was not listed as ignored](transfer/new_table_not_listed_subscriptions-14.md)
 - [manifest-4: a role stored NULL in another role's NOT NULL domain](transfer/null_in_another_roles_domain_manifest-4.md)
+- [steward-4: `restore --table` failed because another tenant's function or sequence had changed](transfer/objects_of_another_tenant_steward-4.md)
 - [backups-6: a repository restore kept the OIDs in `regclass` columns](transfer/oids_in_a_repository_backups-6.md)
 - [N19: a restore granted the default privileges of an old backup in all schemas](transfer/old_default_privileges_N19.md)
 - [runbook-17: an older backup of an ordinary role has no owners of views](transfer/older_backup_without_owners_runbook-17.md)
@@ -690,6 +706,7 @@
 - [N12: snapshots lacked a partition that was attached and detached again](transfer/partition_attached_and_detached_N12.md)
 - [wire-11: SET EXPRESSION on a partition left the old generated values](transfer/partition_expression_ignored_wire-11.md)
 - [assumptions-1: updates and deletes hit rows of another partition](transfer/partition_keys_change_wrong_row_assumptions-1.md)
+- [adapter-3: The rename of a partition during a copy failed the subscription](transfer/partition_renamed_during_copy_adapter-3.md)
 - [subscriptions-9: a changed row filter of a partition caused no copy](transfer/partition_row_filter_ignored_subscriptions-9.md)
 - [leads-12, K69: tables of a dump were loaded in part](transfer/partly_loaded_dump_tables_leads-12.md)
 - [access-10: a password appeared in last_error and the log](transfer/password_in_last_error_access-10.md)
@@ -701,9 +718,11 @@
 - [interval-1: A refresh fails after the source has dropped one table and swapped two](transfer/refresh_after_drop_and_swap_interval-1.md)
 - [connector-7: A refresh failed directly after the source had swapped two tables](transfer/refresh_after_swapped_tables_connector-7.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
+- [steward-8: an imported function read the relation that an omitted one had hidden](transfer/relation_behind_an_omitted_one_steward-8.md)
 - [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)
 - [subscriptions-2: a replaced and renamed column was NULL for good](transfer/replaced_column_is_null_subscriptions-2.md)
 - [subscriptions-15: a replaced enum kept its removed labels](transfer/replaced_enum_keeps_labels_subscriptions-15.md)
+- [adapter-2: The replacement of an enum by a longer one failed a subscription with a local view](transfer/replaced_enum_under_view_adapter-2.md)
 - [operator-10: a restore gave the administrator's objects to the restoring superuser](transfer/restore_changes_owner_operator-10.md)
 - [archive-7: a restore by a user with a default role changed a table's owner](transfer/restore_ignores_default_role_archive-7.md)
 - [K59, K61: what `restore` still refuses](transfer/restore_limits_K59.md)
@@ -723,6 +742,7 @@
 - [archive-8: `--every off` with an endpoint left the schedule of a node of release 0.3.0 running](transfer/schedule_on_an_earlier_node_archive-8.md)
 - [assumptions-11: a schedule replaced that of the same bucket on another server](transfer/schedules_of_two_servers_assumptions-11.md)
 - [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
+- [steward-3: `restore --table` omitted a sequence that a text value names](transfer/sequence_in_a_text_value_steward-3.md)
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
 - [custody-3: `restore --table` took the sequence of another schema for a moved one](transfer/sequence_of_another_tenant_custody-3.md)
 - [runbook-8: a backup stored a position that `setval` had lowered after its snapshot](transfer/sequence_set_after_the_snapshot_runbook-8.md)
@@ -757,6 +777,7 @@
 - [assumptions-8: transaction_timeout repeated a copy without end](transfer/transaction_timeout_repeats_copy_assumptions-8.md)
 - [subscriptions-1: the subscriber truncated another local table after a client's rename](transfer/truncate_of_other_local_table_subscriptions-1.md)
 - [connector-3: a copy never ended if the source reloaded a small table](transfer/truncate_repeats_copy_connector-3.md)
+- [steward-9: `import` truncated a value of type `name` or `"char"`](transfer/truncated_name_value_steward-9.md)
 - [assumptions-3: the copy had rows that the stream never changed](transfer/two_publications_stale_rows_assumptions-3.md)
 - [operator-7: unannotated Parquet strings were stored as hexadecimal text](transfer/unannotated_parquet_strings_operator-7.md)
 - [answers-2, answers-4, answers-7: three kinds of value were still rounded](transfer/unchecked_values_answers-2.md)
@@ -767,6 +788,7 @@
 - [leads-16: a backup succeeded, but was not listed](transfer/unlisted_backup_leads-16.md)
 - [operator-6 (a, c): definitions that `restore` could not parse](transfer/unparsable_definitions_operator-6.md)
 - [operator-14 (a, b), K61: values that a backup could not restore](transfer/unrestorable_values_operator-14.md)
+- [steward-1: `restore --table` created dropped functions that the table does not use](transfer/unused_functions_of_a_restored_table_steward-1.md)
 - [archive-2: an omitted overload of a built-in function cost SQL functions and their checks](transfer/unused_omitted_overload_archive-2.md)
 - [archive-5: a `NOT VALID` check of a shared domain failed a logical `restore --table`](transfer/unvalidated_domain_check_archive-5.md)
 - [backups-13: a repository restore left out the definitions that an upgrade had kept](transfer/upgraded_definitions_in_a_repository_backups-13.md)

@@ -11,3 +11,4 @@ Found by independent test, chronicle-1. No release has this bug.
 **Test.** `SharedLogFaultTest.replaysNoBlockFromBeforeRollback`, seen failing without the fix. `replaysTheBlocksAfterCorruptFirstBlockBeforeFinalization` covers the other side. The tester's script passes.
 
 **Cost.** Until `finalize-upgrade`, a first page that a disk fault has zeroed, overwritten or made unreadable can lose that file's appends after a power loss, as in 0.3.0. Peers repair them.
+Both cases leave the same bytes. `losesTheBlocksAfterZeroedFirstPageBeforeFinalization` is expected to fail.

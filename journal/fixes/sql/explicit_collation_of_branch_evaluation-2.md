@@ -11,4 +11,4 @@ Release 0.3.0 raised 42804 for it, and had the wrong collation for `UNION`, `INT
 
 **Test.** `explicit_collations.slt`, which failed without the fix.
 
-**Cost.** A partial index whose predicate has such a `CASE` below a function that depends on the collation is not detected, and must be created again.
+**Cost.** A partial index of 0.3.0 whose predicate has `COLLATE` after `CASE` may hold other rows, so queries ignore it until it is created again (`ChangedPredicatesTest`).

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import dev.convoy.runtime.DurableFiles;
+import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.io.ClusterVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -188,6 +189,20 @@ final class SharedLogFaultTest {
 
     restartSharedLog(ClusterVersion.V4);
     assertThat(listStoredIndexes(0)).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void losesTheBlocksAfterZeroedFirstPageBeforeFinalization() throws Exception {
+    appendShared(0);
+    appendShared(0);
+    byte[] content = Files.readAllBytes(getSharedFile());
+    Arrays.fill(content, 0, LogFormat.PAGE_BYTES, (byte) 0);
+    Files.write(getSharedFile(), content);
+    dropCachedWrites();
+
+    restartSharedLog(ClusterVersion.V4);
+    List<Long> indexes = listStoredIndexes(0);
+    KnownIssues.expectFailure("chronicle-1", () -> assertThat(indexes).containsExactly(1L, 3L));
   }
 
   private void restartSharedLog() throws IOException {

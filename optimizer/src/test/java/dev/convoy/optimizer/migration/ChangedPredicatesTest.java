@@ -27,6 +27,7 @@ final class ChangedPredicatesTest {
         "ends_at > '2011-03-27 02:30 MSK'",
         "name ILIKE 'ab' /* padded */ ::char(4)",
         "name ~ note",
+        "upper(CASE WHEN id > 0 THEN note COLLATE \"C\" ELSE name END) = note",
         "name !~* 'a' || note",
         "name SIMILAR TO note",
         "regexp_like(name, note)"

@@ -23,6 +23,7 @@ public final class PredicateVersions {
             (?:::|\\bAS\\b|\\.)\\s*"?(?:bytea|json\\b|_time\\b|time"?\\s*(?:\\[|ARRAY|without|\\())
           | (?:\\bILIKE\\b|~~\\*)(?!\\s*'[^']*+'(?!\\s*(?:::|')))
           | \\#>>?+(?!\\s*'\\{\\w) | :(?:upper|lower): | \\bMSK\\b
+          | \\bCASE\\b(?s:.*)\\bCOLLATE\\b
           | (?:[\\w)"'/]\\s*!?~(?!~)\\*?+|\\bSIMILAR\\s+TO\\b)(?!\\s*'[^']*+'(?!\\s*(?:\\|\\||')))
           | \\bregexp_\\w+\\s*\\((?![^,()']*+,\\s*'[^']*+'\\s*[,)])
           """);
