@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.metadata.MetadataState;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.io.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +69,7 @@ final class IsolatedFollower implements AutoCloseable {
               case "getLocalNodeId" -> 2;
               case "getIncarnation" -> 1L;
               case "isFirstProcess" -> true;
+              case "getClusterVersion" -> ClusterVersion.LATEST;
               case "listMemberIds", "listTargetIds" -> List.of(1, 2, 3);
               case "getRetiredIds" -> Set.of();
               case "getStoredPositions" -> Map.of();
