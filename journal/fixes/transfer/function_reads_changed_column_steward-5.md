@@ -6,7 +6,7 @@ Found by independent test, steward-5.
 
 **Cause.** The functions were created before the changed columns were known, and only a message followed. Views and policies examined only their own text.
 
-**Fix.** The changed columns are now determined first. A function is left out if it names such a table, and either names the column or may use one without its name (`PositionalReads.mayUseUnnamedColumn`).
+**Fix.** The changed columns are now determined first. A function is left out if it names such a table, and either names the column or may use one without its name (`ColumnUses`).
 The existing rule for omitted functions then leaves out its callers. Leaving out every function that names the table would be simpler, but would cost the policies that read only a user's tenant.
 
 **Test.** `ImportedMeaningTest.omitsTheCallersOfAFunctionThatUsesAChangedColumn`. Its six cases failed without the fix.

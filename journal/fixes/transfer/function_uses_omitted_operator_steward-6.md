@@ -10,4 +10,4 @@ Found by independent test, steward-6.
 
 **Test.** `ImportedMeaningTest.omitsAFunctionThatMayUseAnOmittedOperator`. Both cases failed without the fix. The tester's script still exits with 1: it counts the NULL of a default that is now left out, with status 3.
 
-**Cost.** The types of the operands are not compared, so such a dump also loses functions that use the built-in operator. Each is printed.
+**Cost.** The types of built-in operands are not compared, so such a dump also loses functions that use the built-in operator. Each is printed.

@@ -446,6 +446,72 @@ final class ImportedMeaningTest {
         .containsExactlyInAnyOrder("bills", "add(numeric,int4)", "built_in");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM kept.teams team JOIN kept.users u ON u.team = team.id",
+        "WITH members AS (SELECT team::bigint FROM kept.users) SELECT * FROM members",
+        "SELECT t.settings FROM kept.teams t JOIN kept.users u ON u.team = t.id",
+        "SELECT settings /* for all users */ FROM kept.teams"
+      })
+  void keepsAFunctionThatUsesNoChangedColumn(String body) throws Exception {
+    importDump(
+            """
+            CREATE FUNCTION kept.get_one() RETURNS bigint LANGUAGE sql AS $$%s$$;
+            CREATE TABLE kept.users (
+                team integer,
+                settings xml
+            );
+            CREATE TABLE kept.teams (
+                id integer,
+                settings bigint
+            );
+            INSERT INTO kept.users VALUES (1, '<a/>');
+            INSERT INTO kept.teams VALUES (1, 1);
+            """
+                .formatted(body))
+        .getCheckedOutput();
+    assertThat(client.queryValue("SELECT kept.get_one()")).isEqualTo("1");
+  }
+
+  @Test
+  void omitsOnlyTheFunctionsThatReachTheTypeOfAnOperator() throws Exception {
+    importDump(
+        """
+        CREATE TYPE kept.status AS ENUM ('open');
+        CREATE FUNCTION kept.is_public(team integer) RETURNS boolean LANGUAGE sql AS 'SELECT team = 1';
+        CREATE FUNCTION kept.count_open() RETURNS bigint LANGUAGE sql AS $$SELECT count(*) FROM kept.bills WHERE state = 'open'$$;
+        CREATE OPERATOR public.= (
+            FUNCTION = kept.has_label,
+            LEFTARG = kept.status,
+            RIGHTARG = text
+        );
+        CREATE TABLE kept.bills (
+            state kept.status
+        );
+        """);
+    assertThat(client.queryValue("SELECT kept.is_public(1)")).isEqualTo("t");
+    client.assertFails("42883", "SELECT kept.count_open()");
+  }
+
+  @Test
+  void omitsTheOverloadsOfAFunctionThatUsesAChangedColumn() throws Exception {
+    importDump(
+            """
+            CREATE FUNCTION kept.get_fee(integer) RETURNS numeric LANGUAGE sql AS 'SELECT count(settings) FROM kept.users';
+            CREATE FUNCTION kept.get_fee(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
+            CREATE FUNCTION kept.get_tax(integer) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+            CREATE FUNCTION kept.get_tax(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
+            CREATE TABLE kept.users (
+                settings xml
+            );
+            """)
+        .getCheckedOutput();
+    client.assertFails("42883", "SELECT kept.get_fee(1)");
+    KnownIssues.expectFailure(
+        "transit-1", () -> client.assertFails("42883", "SELECT kept.get_tax(1)"));
+  }
+
   private CommandResult importDump(String dump, String... options) throws IOException {
     Path file = Files.writeString(directory.resolve("dump.sql"), dump);
     return runCommand(

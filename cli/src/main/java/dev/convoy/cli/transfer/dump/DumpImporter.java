@@ -504,6 +504,7 @@ public final class DumpImporter {
       throw new IllegalArgumentException(
           "the file creates the table " + table.name() + " twice; import one dump at a time");
     }
+    views.addTable(table.name(), table.columns());
     collation.collectTable(TableLabel.parse(label), table.columns());
     definitions.put(
         label, new DumpedTable(table.schema(), label, table.columns(), table.constraints()));

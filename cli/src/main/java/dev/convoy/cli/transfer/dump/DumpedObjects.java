@@ -68,8 +68,8 @@ final class DumpedObjects {
   /** Why each definition is left out. */
   private final Map<Definition, String> failures = new LinkedHashMap<>();
 
-  /** The definitions that are left out because no COLLATE clause keeps their meaning. */
-  private final Set<Definition> collationFailures = new HashSet<>();
+  /** The definitions that the cluster would accept, but with another meaning. */
+  private final Set<Definition> changedDefinitions = new HashSet<>();
 
   /** Matches a conversion to the target type of each cast that is left out, unless of a literal. */
   private final List<Pattern> omittedCasts = new ArrayList<>();
@@ -173,8 +173,7 @@ final class DumpedObjects {
               .addClauses(BodyQualifier.qualifyRelations(sql, views::findHidingSchema))
               .substring(sql.length() - definition.restSql().length()));
     } catch (SqlException failure) {
-      failures.put(definition, String.valueOf(failure.getMessage()));
-      collationFailures.add(definition);
+      omitChangedDefinition(definition, String.valueOf(failure.getMessage()));
       return definition;
     }
   }
@@ -186,6 +185,9 @@ final class DumpedObjects {
     for (Definition definition : definitionsBySql.values()) {
       if (definition.isFunction() && views.readsParentOnly(definition.restSql())) {
         failures.put(definition, DumpedViews.PARENT_ONLY_REASON);
+      } else if (definition.isFunction()
+          && omittedOperators.mayBeUsedBy(definition.restSql(), views::listReachableNames)) {
+        omitChangedDefinition(definition, "it may use an operator that is left out");
       }
     }
     createRemainingObjects(replacedDomains, report);
@@ -197,24 +199,45 @@ final class DumpedObjects {
    */
   void omitUsersOfChangedColumns(
       DumpedDomains replacedDomains, DumpedViews views, DumpReport report) throws SQLException {
-    int failureCount = failures.size();
+    int changedCount = changedDefinitions.size();
     for (Definition definition : definitionsBySql.values()) {
       if (definition.isFunction()) {
         views
             .findChangedColumn(definition.formatCreation("CREATE", definition.name()))
             .ifPresent(
                 column ->
-                    failures.putIfAbsent(
+                    omitChangedDefinition(
                         definition, "it may use " + column + ", which the import has changed"));
       }
     }
-    if (failures.size() > failureCount) {
+    if (changedDefinitions.size() > changedCount) {
       createRemainingObjects(replacedDomains, report);
+    }
+  }
+
+  private void omitChangedDefinition(Definition definition, String reason) {
+    failures.putIfAbsent(definition, reason);
+    changedDefinitions.add(definition);
+  }
+
+  /** Leaves out the overloads that would take the calls of {@link #changedDefinitions}. */
+  private void omitOverloads() {
+    for (Definition changed : List.copyOf(changedDefinitions)) {
+      definitionsBySql.values().stream()
+          .filter(other -> changed.isFunction() && other.isFunction())
+          .filter(
+              other ->
+                  other.schema().equals(changed.schema()) && other.name().equals(changed.name()))
+          .forEach(
+              overload ->
+                  omitChangedDefinition(
+                      overload, "it could take the calls of an overload that is left out"));
     }
   }
 
   private void createRemainingObjects(DumpedDomains replacedDomains, DumpReport report)
       throws SQLException {
+    omitOverloads();
     client.execute("SET check_function_bodies = off");
     List<Definition> conflicts = new ArrayList<>();
     // A quoted body can precede the function that it calls, so a failure can require another pass.
@@ -284,10 +307,9 @@ final class DumpedObjects {
     int failureCount = failures.size();
     for (Definition function : List.copyOf(failures.keySet())) {
       if (function.isFunction()
-          && !collationFailures.contains(function)
+          && !changedDefinitions.contains(function)
           && (!tryOmitCaller(function) || bindsNoOmittedCall(function))
           && !usesOmittedCast(function.restSql())
-          && !omittedOperators.mayBeUsedBy(function.restSql())
           && !views.readsParentOnly(function.restSql())
           && !views.namesChangedTable(function.restSql())
           && client.tryExecute(function.formatCreation("CREATE", function.name())).isEmpty()) {
@@ -310,9 +332,6 @@ final class DumpedObjects {
     // The definition of a domain begins with AS and its base type.
     if (usesOmittedCast(sql.replaceFirst("^ AS ", ""))) {
       return Optional.of("it may use a cast that is left out");
-    }
-    if (caller != null && caller.isFunction() && omittedOperators.mayBeUsedBy(sql)) {
-      return Optional.of("it may use an operator that is left out");
     }
     return listOmittedCalls(sql, caller).stream()
         .findFirst()
@@ -377,8 +396,17 @@ final class DumpedObjects {
 
   /** Returns the definitions of the functions that are called {@code name}, in any schema. */
   Stream<String> streamFunctionTexts(String name) {
+    return streamTexts("FUNCTION", name);
+  }
+
+  /** Like {@link #streamFunctionTexts}. */
+  Stream<String> streamDomainTexts(String name) {
+    return streamTexts("DOMAIN", name);
+  }
+
+  private Stream<String> streamTexts(String kind, String name) {
     return definitionsBySql.values().stream()
-        .filter(definition -> definition.isFunction() && definition.name().equals(name))
+        .filter(definition -> definition.kind().equals(kind) && definition.name().equals(name))
         .map(Definition::restSql);
   }
 

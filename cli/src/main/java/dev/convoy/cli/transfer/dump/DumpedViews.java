@@ -3,13 +3,16 @@ package dev.convoy.cli.transfer.dump;
 import static dev.convoy.cli.transfer.client.SqlText.unquoteName;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
-import dev.convoy.parser.PositionalReads;
+import dev.convoy.parser.ColumnUses;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.SchemaNames;
@@ -55,6 +58,7 @@ final class DumpedViews {
   private final Map<String, String> definitions = new LinkedHashMap<>();
 
   private final Map<String, Set<String>> changedColumnsByTable = new HashMap<>();
+  private final SetMultimap<String, String> columnTypesByTableName = HashMultimap.create();
   private final Set<String> partitionedTables = new HashSet<>();
   private final Set<String> tablesWithoutCopy = new HashSet<>();
 
@@ -78,6 +82,10 @@ final class DumpedViews {
   /** Records a column that is left out, or has lost its type or collation. */
   void addChangedColumn(String table, String column) {
     changedColumnsByTable.computeIfAbsent(table, _ -> new HashSet<>()).add(column);
+  }
+
+  void addTable(String name, List<DumpedTable.Column> columns) {
+    columns.forEach(column -> columnTypesByTableName.put(name, column.type()));
   }
 
   /** Records a partition or a foreign table. */
@@ -189,18 +197,23 @@ final class DumpedViews {
     if (readRelations.contains(table) || !viewSql.startsWith("CREATE MATERIALIZED ")) {
       return readRelations.contains(table);
     }
-    Set<String> names =
-        ImmutableSet.copyOf(
-            Traverser.<String>forGraph(this::listUsedNames).breadthFirst(listWords(viewSql)));
-    return names.stream()
+    return listReachableNames(viewSql).stream()
         .flatMap(objects::streamFunctionTexts)
         .anyMatch(function -> listWords(function).contains(TableLabel.parse(table).name()));
   }
 
-  /** Returns the words of the functions and views that are called {@code name}. */
+  /** Returns the words of {@code sql}, and those of the definitions that it may use indirectly. */
+  Set<String> listReachableNames(String sql) {
+    return ImmutableSet.copyOf(
+        Traverser.<String>forGraph(this::listUsedNames).breadthFirst(listWords(sql)));
+  }
+
+  /** Returns the words of the functions, domains, views and column types of {@code name}. */
   private List<String> listUsedNames(String name) {
-    return Stream.concat(
+    return Streams.concat(
             objects.streamFunctionTexts(name),
+            objects.streamDomainTexts(name),
+            columnTypesByTableName.get(name).stream(),
             Maps.filterKeys(definitions, view -> TableLabel.parse(view).name().equals(name))
                 .values()
                 .stream())
@@ -232,8 +245,8 @@ final class DumpedViews {
                 table.getValue().stream()
                     .filter(
                         column ->
-                            words.contains(column)
-                                || PositionalReads.mayUseUnnamedColumn(creationSql))
+                            ColumnUses.mayUseColumn(
+                                creationSql, TableLabel.parse(table.getKey()).name(), column))
                     .map(column -> table.getKey() + "." + column))
         .min(Comparator.naturalOrder());
   }
