@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The JRaft settings of one replica. They also carry our transport to the RPC client. */
 final class GroupOptions extends NodeOptions {
@@ -27,6 +28,7 @@ final class GroupOptions extends NodeOptions {
   }
 
   private final RaftHost host;
+  private final AtomicBoolean hasFailedAppend = new AtomicBoolean();
   private final int groupId;
 
   GroupOptions(RaftHost host, int groupId) {
@@ -57,6 +59,16 @@ final class GroupOptions extends NodeOptions {
     raft.setMaxReplicatorInflightMsgs(4);
     raft.setDisruptorBufferSize(1024);
     // Entry checksums stay off: LogFile checks a CRC-32C on every read, at a fraction of the cost.
+  }
+
+  /** Records that a peer has not accepted an append, so its replicator may go back in the log. */
+  void recordFailedAppend() {
+    hasFailedAppend.set(true);
+  }
+
+  /** Returns whether an append has failed since the last call. */
+  boolean pollFailedAppend() {
+    return hasFailedAppend.getAndSet(false);
   }
 
   RaftHost getHost() {

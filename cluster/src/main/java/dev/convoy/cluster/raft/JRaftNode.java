@@ -54,6 +54,7 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final long MAX_LOG_MEMORY_BYTES = 48 << 20;
 
   private final RaftLog log;
+  private final GroupOptions groupOptions;
   private final RaftHost host;
   private final int groupId;
   private volatile boolean hasPeers;
@@ -65,6 +66,7 @@ final class JRaftNode extends NodeImpl implements LogView {
   JRaftNode(GroupOptions options, RaftLog log) {
     super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
     this.log = log;
+    groupOptions = options;
     host = options.getHost();
     groupId = options.getGroupId();
   }
@@ -78,6 +80,7 @@ final class JRaftNode extends NodeImpl implements LogView {
     NodeManager.getInstance().remove(this);
     if (isStarted) {
       replaceThreads();
+      ReadIndexHeartbeats.installIn(this, host.getExecutor());
     }
     return isStarted;
   }
@@ -117,6 +120,18 @@ final class JRaftNode extends NodeImpl implements LogView {
    */
   RaftLog.@Nullable SharedAppend prepareSharedAppend(List<LogEntry> entries) {
     return hasPeers && !isOnlyGroupOfWriter() ? log.prepareSharedAppend(entries) : null;
+  }
+
+  /**
+   * Runs {@code append}, and sends its entries on this thread, unless a replicator may read the log
+   * first: one that has failed still waits for the next entry, and then sends the older ones too.
+   */
+  void appendAndSend(Runnable append) {
+    if (groupOptions.pollFailedAppend()) {
+      append.run();
+    } else {
+      GroupExecutor.runWithInlineTasks(append);
+    }
   }
 
   /** Returns whether an event is unlikely to wait for the lock, or for room in the apply queue. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,12 @@ final class LogFile {
 
   private final Path path;
   private final long firstIndex;
+
+  /**
+   * Guards {@link #reader}, and is taken before the monitor. A read holds only this lock, so that
+   * the thread that prepares the appends of all groups never waits for it.
+   */
+  private final Object readerLock = new Object();
 
   /** Also takes the writes that need no sync. */
   private RandomAccessFile reader;
@@ -72,7 +79,9 @@ final class LogFile {
    * Writes the records from {@code index} on again. If their write failed, they may exist only in
    * the page cache, whose pages are then clean: an fsync would succeed without writing them.
    */
-  synchronized void rewriteFrom(long index) throws IOException {
+  void rewriteFrom(long index) throws IOException {
+synchronized (readerLock) {
+synchronized (this) {
     int firstRecord = Math.clamp(index - firstIndex, 0, recordCount);
     byte[] bytes = readRange(reader, offsets[firstRecord], getByteCount());
     for (int record = firstRecord; record < recordCount; record++) {
@@ -80,6 +89,8 @@ final class LogFile {
     }
     writer.seek(offsets[firstRecord]);
     writer.write(bytes);
+}
+}
   }
 
   synchronized long getNextIndex() {
@@ -131,11 +142,15 @@ final class LogFile {
   }
 
   /** Carries out a write that the {@link SharedLog} has synced. */
-  synchronized void appendToCache(LogWrite write) throws IOException {
+  void appendToCache(LogWrite write) throws IOException {
+synchronized (readerLock) {
+synchronized (this) {
     byte[] batch = LogFormat.addPadding(write.records());
     reader.seek(write.offset());
     reader.write(batch);
     addRecords(batch);
+}
+}
   }
 
   private synchronized void addRecords(byte[] batch) {
@@ -156,13 +171,25 @@ final class LogFile {
     offsets[++recordCount] = endOffset;
   }
 
-  /** Returns the entry at {@code index}, or null if it has been removed. */
-  synchronized @Nullable LogEntry readEntry(long index) throws IOException {
-    if (index >= getNextIndex()) {
-      return null;
+  /**
+   * Returns the entry at {@code index}, or null if it has been removed. {@code readListener} gets
+   * the record's byte count just before the disk is read.
+   */
+  @Nullable LogEntry readEntry(long index, IntConsumer readListener) throws IOException {
+    synchronized (readerLock) {
+      int start;
+      int end;
+      synchronized (this) {
+        if (index >= getNextIndex()) {
+          return null;
+        }
+        int record = (int) (index - firstIndex);
+        start = offsets[record];
+        end = offsets[record + 1];
+      }
+      readListener.accept(end - start);
+      return requireEntry(path, readRange(reader, start, end), 0);
     }
-    int record = (int) (index - firstIndex);
-    return requireEntry(path, readRange(reader, offsets[record], offsets[record + 1]), 0);
   }
 
   static byte[] readRange(RandomAccessFile file, int start, int end) throws IOException {
@@ -181,7 +208,9 @@ final class LogFile {
   }
 
   /** Durably removes everything from {@code nextIndex} on, and rewrites no remaining page. */
-  synchronized void truncate(long nextIndex) throws IOException {
+  void truncate(long nextIndex) throws IOException {
+synchronized (readerLock) {
+synchronized (this) {
     lastHeader = null;
     int previousCount = recordCount;
     recordCount = Math.clamp(nextIndex - firstIndex, 0, recordCount);
@@ -195,13 +224,19 @@ final class LogFile {
       writer.close();
       openFile();
     }
+}
+}
   }
 
-  synchronized void close() throws IOException {
+  void close() throws IOException {
+synchronized (readerLock) {
+synchronized (this) {
     recordCount = 0;
     lastHeader = null;
     reader.close();
     writer.close();
+}
+}
   }
 
   void delete() throws IOException {

@@ -114,7 +114,7 @@ final class LogWriter {
     runTask(
         work,
         RaftLog.countDataBytes(entries) <= MAX_ROUND_BYTES_PER_GROUP,
-        () -> GroupExecutor.runWithInlineTasks(() -> work.queue().handleEvents(events)));
+        () -> work.node().appendAndSend(() -> work.queue().handleEvents(events)));
   }
 
   private static RaftLog.@Nullable SharedAppend prepareAppend(JRaftNode node, List<Object> events) {

@@ -60,8 +60,12 @@ final class PeerCallHandler {
       return failures.createFailedFuture("cannot save its vote in");
     }
     // Answers to heartbeats would keep a leader from stepping down, although it cannot commit.
-    if (disk.getLog().isWriteOverdue(stallTimeout.multipliedBy(REFUSAL_TIMEOUT_FACTOR))) {
+    Duration refusalTimeout = stallTimeout.multipliedBy(REFUSAL_TIMEOUT_FACTOR);
+    if (disk.getLog().isWriteOverdue(refusalTimeout)) {
       return failures.createFailedFuture("cannot write the log of");
+    }
+    if (disk.getLog().isReadOverdue(refusalTimeout)) {
+      return failures.createFailedFuture("cannot read the log of");
     }
     return CompletableFuture.completedFuture(call)
         .thenComposeAsync(this::dispatch, selectExecutor(call))

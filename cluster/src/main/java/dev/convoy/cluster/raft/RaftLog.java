@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +54,10 @@ final class RaftLog implements LogStorage {
 
   private final AtomicLong appendedBytes = new AtomicLong();
   private volatile OptionalLong writeDueNanos = OptionalLong.empty();
+
+  /** When each read in progress should end, by its thread. */
+  private final Map<Thread, Long> readDueNanos = new ConcurrentHashMap<>();
+
   private volatile long firstIndex;
   private volatile long lastIndex;
   private volatile boolean syncsMarker;
@@ -201,6 +206,16 @@ final class RaftLog implements LogStorage {
   boolean isWriteOverdue(Duration timeout) {
     OptionalLong dueNanos = writeDueNanos;
     return dueNanos.isPresent() && System.nanoTime() - dueNanos.getAsLong() > timeout.toNanos();
+  }
+
+  /** As {@link #isWriteOverdue}, for any read of an entry in progress. */
+  boolean isReadOverdue(Duration timeout) {
+    for (long dueNanos : readDueNanos.values()) {
+      if (System.nanoTime() - dueNanos > timeout.toNanos()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether a record has become unreadable since the log was opened. */
@@ -397,13 +412,20 @@ final class RaftLog implements LogStorage {
       return entry;
     }
     try {
-      return file.getValue().readEntry(index);
+      return file.getValue().readEntry(index, this::registerRead);
     } catch (IOException e) {
       LOG.warn("Cannot read entry {} in {}: {}", index, directory, e.toString());
       hasReadFailure = true;
       // JRaft reports null as an error.
       return null;
+    } finally {
+      readDueNanos.remove(Thread.currentThread());
     }
+  }
+
+  private void registerRead(int byteCount) {
+    readDueNanos.put(
+        Thread.currentThread(), System.nanoTime() + byteCount * MAX_WRITE_NANOS_PER_BYTE);
   }
 
   /**

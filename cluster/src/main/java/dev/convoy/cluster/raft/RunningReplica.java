@@ -135,6 +135,7 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   boolean isDiskStalled() {
     return disk.getLog().isWriteOverdue(stallTimeout)
+        || disk.getLog().isReadOverdue(stallTimeout)
         || disk.getVotes().isSaveOverdue(stallTimeout);
   }
 
@@ -279,7 +280,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   /** Heartbeats need no disk, so no follower would replace a leader that cannot write. */
   private void resignIfDiskStalled() {
     if (isDiskStalled() && node.isLeader(false) && transferToCurrentFollower()) {
-      LOG.warn("Handing over {}: a write to its log does not return", node.getGroupId());
+      LOG.warn("Handing over {}: a read or write of its log does not return", node.getGroupId());
       failStalledProposals();
     }
   }

@@ -126,15 +126,25 @@ final class TransportRpcClient implements RpcClient {
                     link.recordAcceptedEntries(call.term(), sendNanos);
                   }
                   Runnable completion = () -> completeCall(link, kind, callback, response, failure);
-                  // JRaft holds locks until this method returns. Only a failure makes it wait for
-                  // the disk.
-                  if (hasReturned.get() && !isBulk && isAccepted) {
+                  // JRaft holds locks until this method returns. It waits for the disk after a
+                  // failure, and after a probe, which starts a catch-up.
+                  if (hasReturned.get() && !isBulk && isAccepted && (isHeartbeat || call.hasEntries())) {
                     link.getCallbackExecutor().executeInlineIfIdle(completion);
+                  } else if (kind == Kind.APPEND_ENTRIES && !isAccepted) {
+                    link.getCallbackExecutor().execute(() -> completeFailedAppend(completion));
                   } else {
                     link.getCallbackExecutor().execute(completion);
                   }
                 });
     hasReturned.set(true);
+  }
+
+  /** Records the failure twice, because a proposal may poll it while {@code completion} runs. */
+  private void completeFailedAppend(Runnable completion) {
+    GroupOptions group = requireNonNull(options);
+    group.recordFailedAppend();
+    completion.run();
+    group.recordFailedAppend();
   }
 
   /**

@@ -3,8 +3,12 @@ package dev.convoy.cluster.node;
 import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.util.ThreadId;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
@@ -22,6 +26,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.RecordCodec;
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -36,6 +41,7 @@ import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class StalledDiskTest {
@@ -103,6 +109,124 @@ final class StalledDiskTest {
         accounts.commitInsert(leaderId, 0, 10);
         waitUntil("the stall is detected", () -> !follower.getRunning().isCurrent());
       }
+    }
+  }
+
+  /** A replicator holds its lock while it reads the log for a lagging follower. */
+  @Test
+  void handsOverAGroupWhileAReadIndexWaitsForAReplicator(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      int leaderId = awaitPreferredLeader(cluster);
+      int successorId = leaderId % 3 + 1;
+      int stoppedId = successorId % 3 + 1;
+      RunningReplica<?> leader = findShardReplica(cluster.getNode(leaderId)).getRunning();
+      RunningReplica<?> successor = findShardReplica(cluster.getNode(successorId)).getRunning();
+      NodeImpl node = (NodeImpl) readField(leader, "node");
+      Field field = NodeImpl.class.getDeclaredField("replicatorGroup");
+      field.setAccessible(true);
+      ThreadId replicator =
+          ((ReplicatorGroup) field.get(node))
+              .getReplicator(
+                  node.listPeers().stream()
+                      .filter(peer -> peer.getPort() == stoppedId)
+                      .findFirst()
+                      .orElseThrow());
+      cluster.stopCleanly(stoppedId);
+      assertThat(leader.propose(new byte[0], Object.class)).succeedsWithin(TIMEOUT);
+
+      replicator.lock();
+      try {
+        CompletableFuture<Boolean> read = new CompletableFuture<>();
+        node.readIndex(
+            new byte[0],
+            new ReadIndexClosure(-1) {
+              @Override
+              public void run(Status status, long index, byte[] context) {
+                read.complete(status.isOk());
+              }
+            });
+        assertThat(read).succeedsWithin(TIMEOUT).isEqualTo(true);
+        Thread.startVirtualThread(() -> leader.transferLeadership(successorId));
+        waitUntil("the leader resigns", () -> !leader.isLeader());
+      } finally {
+        replicator.unlock();
+      }
+      waitUntil("the group has a leader", () -> successor.isLeader() || leader.isLeader());
+    }
+  }
+
+  /** The leader reads entries for a lagging follower, after a new entry or an accepted probe. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "6, true", "6, false"})
+  void handsOverAGroupWhoseLogReadDoesNotReturn(int shardCount, boolean appendsFirst, @TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, shardCount, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int stalledId = awaitPreferredLeader(cluster);
+      int clientId = stalledId % 3 + 1;
+      int laggingId = clientId % 3 + 1;
+      cluster
+          .getTransport(stalledId)
+          .registerHandler(ECHO, (_, echo) -> CompletableFuture.completedFuture(echo));
+      Replica<?> stalled = findShardReplica(cluster.getNode(stalledId));
+      cluster.isolate(laggingId);
+      for (int firstId = 0; firstId < 90; firstId += 30) {
+        accounts.commitInsert(clientId, firstId, firstId + 30);
+      }
+      CompletableFuture<Void> readStart = new CompletableFuture<>();
+      CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+      blockReads(findLastLogFile(stalled), readStart, stallEnd);
+      try {
+        if (appendsFirst) {
+          waitUntil(
+              "a new entry causes a read",
+              () -> {
+                Thread.startVirtualThread(
+                    () -> stalled.getRunning().propose(new byte[0], Object.class));
+                return readStart.isDone();
+              });
+        }
+        cluster.reconnectAll();
+        assertThat(readStart).succeedsWithin(TIMEOUT);
+        awaitEcho(cluster, clientId, stalledId);
+        assertThat(
+                CompletableFuture.runAsync(
+                    () -> accounts.commitInsert(clientId, 90, 120), Thread::startVirtualThread))
+            .succeedsWithin(TIMEOUT);
+        waitUntil("the leader resigns", () -> !stalled.getRunning().isLeader());
+        assertThat(stalled.getRunning().isCurrent()).isFalse();
+      } finally {
+        stallEnd.complete(null);
+      }
+      cluster.waitUntilUp();
+      assertThat(accounts.read(stalledId)).hasSize(120);
+    }
+  }
+
+  /** Makes each read of {@code logFile} complete {@code readStart} and wait for {@code stallEnd}. */
+  private static void blockReads(
+      Object logFile, CompletableFuture<Void> readStart, CompletableFuture<Void> stallEnd)
+      throws Exception {
+    Field field = logFile.getClass().getDeclaredField("reader");
+    field.setAccessible(true);
+    synchronized (logFile) {
+      RandomAccessFile original = (RandomAccessFile) field.get(logFile);
+      field.set(
+          logFile,
+          new RandomAccessFile(((Path) readField(logFile, "path")).toFile(), "rw") {
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+              readStart.complete(null);
+              stallEnd.join();
+              return super.read(bytes, offset, length);
+            }
+
+            @Override
+            public void close() throws IOException {
+              original.close();
+              super.close();
+            }
+          });
     }
   }
 
