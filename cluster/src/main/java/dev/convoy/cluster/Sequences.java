@@ -48,10 +48,14 @@ public interface Sequences {
       RelationDescriptor.Sequence sequence, Snapshot snapshot, Runnable cancellationCheck);
 
   static SqlException createUnknownPosition(RelationDescriptor.Sequence sequence) {
+    return createUnknownPosition(sequence.name());
+  }
+
+  static SqlException createUnknownPosition(String sequenceName) {
     return new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "the position of sequence \"%s\" is unknown after a loss of data; call setval with a value beyond all that are in use"
-            .formatted(sequence.name()));
+            .formatted(sequenceName));
   }
 
   /** Takes effect for each statement that starts afterwards, on every node. */

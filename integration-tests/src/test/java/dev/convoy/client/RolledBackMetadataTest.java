@@ -110,6 +110,35 @@ final class RolledBackMetadataTest {
 
   @Test
   @Order(3)
+  void restoresTablesBesideUncertainSequence(@TempDir Path directory) throws Exception {
+    Path backup = directory.resolve("backup");
+    try (TestCluster source = new TestCluster(1, 1);
+        SqlClient writer = source.connectAs(1, "convoy")) {
+      writer.execute(
+          """
+          CREATE TYPE mode AS ENUM ('rail');
+          CREATE TABLE lanes (id serial, lane_mode mode);
+          INSERT INTO lanes (lane_mode) VALUES ('rail');
+          CREATE SEQUENCE orders_id_seq AS integer;
+          CREATE TABLE refunds (id integer DEFAULT nextval('orders_id_seq'))""");
+      runCommand(source, "backup", "--directory", backup).getCheckedOutput();
+    }
+    runCommand(cluster, "restore", "--directory", backup, "--table", "lanes").getCheckedOutput();
+    assertThat(client.queryRows("SELECT * FROM lanes")).containsExactly("1|rail");
+
+    assertThatThrownBy(
+            runCommand(cluster, "restore", "--directory", backup, "--table", "refunds")
+                ::getCheckedOutput)
+        .hasMessageContaining("is unknown after a loss of data");
+    client.assertFails("55000", "SELECT nextval('orders_id_seq')");
+    assertThatThrownBy(
+            runCommand(cluster, "backup", "--directory", directory.resolve("failed"))
+                ::getCheckedOutput)
+        .hasMessageContaining("is unknown after a loss of data");
+  }
+
+  @Test
+  @Order(4)
   void copiesNoUncertainPositionOfSequence(@TempDir Path repository) throws SQLException {
     assertThatThrownBy(runCommand(cluster, "backup", "--repository", repository)::getCheckedOutput)
         .hasMessageContaining("is unknown after a loss of data");
@@ -119,7 +148,7 @@ final class RolledBackMetadataTest {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void reshardsTableWhoseOnlyCommitIsLost() throws SQLException {
     assertThat(client.queryValue("SELECT count(*) FROM orders")).isEqualTo("50");
     TestCluster.runConvoy(

@@ -78,6 +78,9 @@ public record BackupCatalog(
     /** The {@code sql} of this kind is not run, but reported as left out. */
     public static final String OMISSION_KIND = "omission";
 
+    /** Replaces the setval of a sequence whose position is unknown. No backup contains it. */
+    public static final String UNKNOWN_POSITION = "/* position unknown after a loss of data */";
+
     /** Returns whether this creates a table, or populates a materialized view. */
     public boolean hasRows() {
       return kind.equals("table") || kind.equals("refresh");

@@ -28,6 +28,8 @@ import dev.convoy.repository.BackupCatalog;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.IdentityKind;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,14 +42,17 @@ import org.jspecify.annotations.Nullable;
 /** Computes the rows of {@code convoy.definitions}. */
 final class DefinitionLister {
   private final SystemContext context;
+  private final boolean requiresPositions;
   private final Catalog catalog;
   private final StoredViews views;
   private final DefinitionRewriter qualifier;
   private final Multiset<QualifiedName> relationNames;
   private final List<Definition> definitions = new ArrayList<>();
 
-  DefinitionLister(SystemContext context) {
+  /** With {@code requiresPositions}, a sequence whose position is unknown raises 55000. */
+  DefinitionLister(SystemContext context, boolean requiresPositions) {
     this.context = context;
+    this.requiresPositions = requiresPositions;
     catalog = context.snapshot().getCatalog();
     views = context.getStoredViews();
     qualifier = BuiltInCalls.createBackupQualifier(catalog);
@@ -315,11 +320,19 @@ final class DefinitionLister {
     if (!context.authorizer().hasPrivilege(Securable.of(sequence), Privilege.SELECT)) {
       return "";
     }
-    SequencePosition position =
+    SequencePosition position;
+    try {
+      position =
         context
             .cluster()
             .getSequences()
             .readFurthestPosition(sequence, context.snapshot(), Cancellation::checkCancellation);
+    } catch (SqlException e) {
+      if (requiresPositions || e.getState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        throw e;
+      }
+      return BackupCatalog.Definition.UNKNOWN_POSITION;
+    }
     return "SELECT setval(%s, %d, %b)"
         .formatted(
             SchemaFormatter.quoteLiteral(qualifyName(sequence.schema(), sequence.name())),

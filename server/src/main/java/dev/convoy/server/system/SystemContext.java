@@ -106,7 +106,7 @@ public record SystemContext(
   List<Definition> listDefinitionRows() {
     return readsRetainedSnapshot() || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)
         ? listCommittedDefinitions()
-        : new DefinitionLister(this).listDefinitions();
+        : new DefinitionLister(this, /* requiresPositions= */ false).listDefinitions();
   }
 
   /**
@@ -114,7 +114,7 @@ public record SystemContext(
    * of a sequence, so this raises 40001 if one has followed the snapshot.
    */
   private List<Definition> listCommittedDefinitions() {
-    List<Definition> definitions = new DefinitionLister(this).listDefinitions();
+    List<Definition> definitions = new DefinitionLister(this, /* requiresPositions= */ true).listDefinitions();
     if (snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
       return definitions;
     }

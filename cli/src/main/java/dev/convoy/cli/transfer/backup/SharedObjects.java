@@ -11,6 +11,9 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.CallSignatures;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.EnumType;
+import dev.convoy.cluster.Sequences;
+import dev.convoy.repository.BackupCatalog;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.sql.SQLException;
 import java.util.List;
@@ -48,6 +51,10 @@ final class SharedObjects {
             .stream()
             .filter(row -> row.get(1).equals(label.name()) || isEqual(row.getFirst(), stored.sql()))
             .toList();
+    if (rows.stream().anyMatch(row -> row.getFirst().endsWith(BackupCatalog.Definition.UNKNOWN_POSITION))) {
+      SqlException failure = Sequences.createUnknownPosition(label.name());
+      throw new SQLException(failure.getMessage(), failure.getState().getCode(), failure);
+    }
     if (!rows.isEmpty() && rows.stream().noneMatch(row -> isCompatible(stored, row.getFirst()))) {
       throw new SQLException(
           "%s %s exists, but is incompatible with that of the backup; rename it, or move it to another schema. The backup has: %s"
