@@ -56,6 +56,21 @@ final class LargeValueTest {
     public void close() {}
   }
 
+  private record CountedReservation(AtomicInteger openCount) implements MemoryReservation {
+    @Override
+    public boolean tryResize(long byteCount) {
+      return true;
+    }
+
+    @Override
+    public void resize(long byteCount) {}
+
+    @Override
+    public void close() {
+      openCount.decrementAndGet();
+    }
+  }
+
   @Test
   void reservesTheElementsOfArrayInput() {
     assertOutOfMemory(
@@ -106,6 +121,28 @@ final class LargeValueTest {
     assertThat(reservationCount.getAndSet(0)).isPositive();
     assertThat(splitRow.get()).isEqualTo(ELEMENT_COUNT);
     assertThat(reservationCount).hasValue(0);
+  }
+
+  /** queue-1: the copies of successive calls must not add up. */
+  @Test
+  void releasesTheEncodedSubjectAfterASearch() {
+    String text = "x".repeat(LIMIT_BYTES);
+    for (String name :
+        List.of("~*", "regexp_like", "regexp_count", "regexp_match", "substring", "regexp_replace")) {
+      AtomicInteger openCount = new AtomicInteger();
+      Supplier<MemoryReservation> budget =
+          () -> {
+            openCount.incrementAndGet();
+            return new CountedReservation(openCount);
+          };
+      Supplier<Object> search =
+          () ->
+              name.equals("regexp_replace")
+                  ? callFunction(name, List.of(TEXT, TEXT, TEXT), text, "^x+", "")
+                  : callFunction(name, List.of(TEXT, TEXT), text, "^x");
+      var _ = ValueMemory.callWithBudget(budget, search);
+      assertThat(openCount).as(name).hasValue(0);
+    }
   }
 
   @Test

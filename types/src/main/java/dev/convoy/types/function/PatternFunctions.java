@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.WorkingMemory;
 import dev.convoy.types.format.Strings;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.kernel.FastPath;
@@ -86,7 +87,7 @@ final class PatternFunctions {
         .markFailing();
     table
         .define(
-            "regexp_count", INTEGER, List.of(TEXT, TEXT), call -> streamMatches(call, "").count())
+            "regexp_count", INTEGER, List.of(TEXT, TEXT), call -> searchSubject(call, 1, text -> streamMatches(call, "", text).count()))
         .markFailing();
     table
         .define(
@@ -115,7 +116,7 @@ final class PatternFunctions {
             "regexp_replace",
             TEXT,
             List.of(TEXT, TEXT, TEXT, TEXT),
-            PatternFunctions::replaceMatches)
+            call -> searchSubject(call, 2, text -> replaceMatches(call, text)))
         .requireOnly(3)
         .markFailing();
     table
@@ -207,14 +208,16 @@ final class PatternFunctions {
         });
   }
 
-  private static byte[] encodeSubject(Arguments call) {
-    call.reserveBytes(call.getText(0).length());
-    return call.getText(0).getBytes(UTF_8);
+  /** Applies {@code search} to the encoded subject, and reserves {@code copyCount} copies meanwhile. */
+  private static <T extends @Nullable Object> T searchSubject(Arguments call, int copyCount, Function<byte[], T> search) {
+    try (WorkingMemory memory = new WorkingMemory()) {
+      memory.addBytes((long) copyCount * call.getText(0).length());
+      return search.apply(call.getText(0).getBytes(UTF_8));
+    }
   }
 
   private static boolean hasMatch(Arguments call, String flags) {
-    byte[] text = encodeSubject(call);
-    return compileRegex(call, flags).hasMatch(text, 0, text.length);
+    return searchSubject(call, 1, text -> compileRegex(call, flags).hasMatch(text, 0, text.length));
   }
 
   private static String getFlagsWithoutGlobal(Arguments call) {
@@ -227,16 +230,17 @@ final class PatternFunctions {
     return flags;
   }
 
-  private static Stream<RegexMatch> streamMatches(Arguments call, String flags) {
-    return Stream.generate(compileRegex(call, flags).findMatches(encodeSubject(call)))
+  private static Stream<RegexMatch> streamMatches(Arguments call, String flags, byte[] text) {
+    return Stream.generate(compileRegex(call, flags).findMatches(text))
         .takeWhile(Objects::nonNull);
   }
 
   private static @Nullable Object mapFirstMatch(
       Arguments call, Function<RegexMatch, @Nullable Object> mapper) {
+    return PatternFunctions.<@Nullable Object>searchSubject(call, 1, text -> {
     RegexMatch match =
-        compileRegex(call, getFlagsWithoutGlobal(call)).findMatches(encodeSubject(call)).get();
-    return match == null ? null : mapper.apply(match);
+        compileRegex(call, getFlagsWithoutGlobal(call)).findMatches(text).get();
+    return match == null ? null : mapper.apply(match);});
   }
 
   /** Returns the capture groups, or the whole match if there is none. */
@@ -252,12 +256,10 @@ final class PatternFunctions {
         .toList();
   }
 
-  private static String replaceMatches(Arguments call) {
+  private static String replaceMatches(Arguments call, byte[] text) {
     String flags = call.getText(3, "");
-    byte[] text = encodeSubject(call);
     byte[] replacement = call.getText(2).getBytes(UTF_8);
     Supplier<@Nullable RegexMatch> matches = compileRegex(call, flags).findMatches(text);
-    call.reserveBytes(2L * text.length);
     ByteWriter result = new ByteWriter(text.length);
     int start = 0;
     for (RegexMatch match = matches.get();
@@ -293,13 +295,18 @@ final class PatternFunctions {
 
   static Stream<List<String>> findGroups(Arguments call) {
     String flags = call.getText(2, "");
-    return streamMatches(call, flags)
+    // The stream keeps the encoded subject after this call.
+    call.reserveBytes(call.getText(0).length());
+    return streamMatches(call, flags, call.getText(0).getBytes(UTF_8))
         .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
         .map(match -> getGroups(call, match));
   }
 
   static List<String> splitAtMatches(Arguments call) {
-    byte[] text = encodeSubject(call);
+    return searchSubject(call, 1, text -> splitText(call, text));
+  }
+
+  private static List<String> splitText(Arguments call, byte[] text) {
     Supplier<@Nullable RegexMatch> matches =
         compileRegex(call, getFlagsWithoutGlobal(call)).findMatches(text);
     List<String> parts = new ArrayList<>();
