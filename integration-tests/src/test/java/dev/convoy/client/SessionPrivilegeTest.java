@@ -289,6 +289,20 @@ final class SessionPrivilegeTest {
     administrator.assertFails(DENIED, "TABLE loads");
   }
 
+  /** queue-3. */
+  @Test
+  void replacesATemporaryTableThatHasLostItsOwner() throws SQLException {
+    administrator.execute("CREATE ROLE stager");
+    try (SqlClient other = cluster.connectAs(1, "convoy")) {
+      other.execute("CREATE TEMPORARY TABLE rates (id integer)");
+      other.execute("SET ROLE stager; CREATE TEMPORARY TABLE staging (id serial)");
+      administrator.execute("DROP OWNED BY stager");
+      other.assertFails(DENIED, "DROP TABLE rates");
+      other.execute("DROP TABLE IF EXISTS staging; CREATE TEMPORARY TABLE staging (id serial)");
+      assertThat(other.queryValue("INSERT INTO staging DEFAULT VALUES RETURNING id")).isEqualTo("1");
+    }
+  }
+
   /** capacity-2. */
   @ParameterizedTest
   @ValueSource(

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.optimizer.binder.BoundQuery;
@@ -229,12 +230,19 @@ record PrivilegeChecker(
    */
   private void checkDrop(BoundStatement.Drop drop) {
     drop.namedObjects().stream()
+        .filter(object -> !isOwnerlessTemporary(object))
         .filter(
             object ->
                 object instanceof RelationDescriptor.Schema
                     || TemporarySchema.isTemporary(object.schema())
                     || !authorizer.isOwner(Securable.ofSchema(object.schema())))
         .forEach(this::checkOwner);
+  }
+
+  /** DROP OWNED leaves such an object to its session, for which it would block the name. */
+  private boolean isOwnerlessTemporary(RelationDescriptor object) {
+    Securable relation = Securable.of(object);
+    return relation.isTemporary() && authorizer.getLatestList(relation).ownerName().equals(AccessControlList.DROPPED_OWNER_NAME);
   }
 
   private void checkCreation(String schema) {
