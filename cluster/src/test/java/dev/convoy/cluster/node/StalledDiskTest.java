@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,6 +162,11 @@ final class StalledDiskTest {
   void handsOverAGroupWhoseLogReadDoesNotReturn(int shardCount, boolean appendsFirst, @TempDir Path directory)
       throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, shardCount, 3)) {
+      // No snapshot may replace the entries that the follower lacks.
+      cluster.setMaxLogBytes(64 << 20);
+      cluster.stop(1, 2, 3);
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
       Accounts accounts = Accounts.create(cluster, "accounts");
       int stalledId = awaitPreferredLeader(cluster);
       int clientId = stalledId % 3 + 1;
@@ -178,13 +184,9 @@ final class StalledDiskTest {
       blockReads(findLastLogFile(stalled), readStart, stallEnd);
       try {
         if (appendsFirst) {
-          waitUntil(
-              "a new entry causes a read",
-              () -> {
-                Thread.startVirtualThread(
-                    () -> stalled.getRunning().propose(new byte[0], Object.class));
-                return readStart.isDone();
-              });
+          // The entry causes no read if the replicator has stopped waiting for new entries.
+          var _ = stalled.getRunning().propose(new byte[0], Object.class);
+          readStart.copy().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
         }
         cluster.reconnectAll();
         assertThat(readStart).succeedsWithin(TIMEOUT);
