@@ -299,7 +299,8 @@ final class SessionPrivilegeTest {
       administrator.execute("DROP OWNED BY stager");
       other.assertFails(DENIED, "DROP TABLE rates");
       other.execute("DROP TABLE IF EXISTS staging; CREATE TEMPORARY TABLE staging (id serial)");
-      assertThat(other.queryValue("INSERT INTO staging DEFAULT VALUES RETURNING id")).isEqualTo("1");
+      assertThat(other.queryValue("INSERT INTO staging DEFAULT VALUES RETURNING id"))
+          .isEqualTo("1");
     }
   }
 

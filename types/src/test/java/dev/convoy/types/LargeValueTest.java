@@ -128,7 +128,8 @@ final class LargeValueTest {
   void releasesTheEncodedSubjectAfterASearch() {
     String text = "x".repeat(LIMIT_BYTES);
     for (String name :
-        List.of("~*", "regexp_like", "regexp_count", "regexp_match", "substring", "regexp_replace")) {
+        List.of(
+            "~*", "regexp_like", "regexp_count", "regexp_match", "substring", "regexp_replace")) {
       AtomicInteger openCount = new AtomicInteger();
       Supplier<MemoryReservation> budget =
           () -> {

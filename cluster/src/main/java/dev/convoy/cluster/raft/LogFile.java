@@ -80,17 +80,17 @@ final class LogFile {
    * the page cache, whose pages are then clean: an fsync would succeed without writing them.
    */
   void rewriteFrom(long index) throws IOException {
-synchronized (readerLock) {
-synchronized (this) {
-    int firstRecord = Math.clamp(index - firstIndex, 0, recordCount);
-    byte[] bytes = readRange(reader, offsets[firstRecord], getByteCount());
-    for (int record = firstRecord; record < recordCount; record++) {
-      var _ = requireEntry(path, bytes, offsets[record] - offsets[firstRecord]);
+    synchronized (readerLock) {
+      synchronized (this) {
+        int firstRecord = Math.clamp(index - firstIndex, 0, recordCount);
+        byte[] bytes = readRange(reader, offsets[firstRecord], getByteCount());
+        for (int record = firstRecord; record < recordCount; record++) {
+          var _ = requireEntry(path, bytes, offsets[record] - offsets[firstRecord]);
+        }
+        writer.seek(offsets[firstRecord]);
+        writer.write(bytes);
+      }
     }
-    writer.seek(offsets[firstRecord]);
-    writer.write(bytes);
-}
-}
   }
 
   synchronized long getNextIndex() {
@@ -143,14 +143,14 @@ synchronized (this) {
 
   /** Carries out a write that the {@link SharedLog} has synced. */
   void appendToCache(LogWrite write) throws IOException {
-synchronized (readerLock) {
-synchronized (this) {
-    byte[] batch = LogFormat.addPadding(write.records());
-    reader.seek(write.offset());
-    reader.write(batch);
-    addRecords(batch);
-}
-}
+    synchronized (readerLock) {
+      synchronized (this) {
+        byte[] batch = LogFormat.addPadding(write.records());
+        reader.seek(write.offset());
+        reader.write(batch);
+        addRecords(batch);
+      }
+    }
   }
 
   private synchronized void addRecords(byte[] batch) {
@@ -209,34 +209,34 @@ synchronized (this) {
 
   /** Durably removes everything from {@code nextIndex} on, and rewrites no remaining page. */
   void truncate(long nextIndex) throws IOException {
-synchronized (readerLock) {
-synchronized (this) {
-    lastHeader = null;
-    int previousCount = recordCount;
-    recordCount = Math.clamp(nextIndex - firstIndex, 0, recordCount);
-    if (isAligned() || recordCount == previousCount) {
-      allocatedBytes = (int) Math.min(LogFormat.alignToPage(getByteCount()), writer.length());
-      writer.setLength(allocatedBytes);
-      writer.getFD().sync();
-    } else {
-      DurableFiles.replaceFile(path, readRange(reader, 0, getByteCount()));
-      reader.close();
-      writer.close();
-      openFile();
+    synchronized (readerLock) {
+      synchronized (this) {
+        lastHeader = null;
+        int previousCount = recordCount;
+        recordCount = Math.clamp(nextIndex - firstIndex, 0, recordCount);
+        if (isAligned() || recordCount == previousCount) {
+          allocatedBytes = (int) Math.min(LogFormat.alignToPage(getByteCount()), writer.length());
+          writer.setLength(allocatedBytes);
+          writer.getFD().sync();
+        } else {
+          DurableFiles.replaceFile(path, readRange(reader, 0, getByteCount()));
+          reader.close();
+          writer.close();
+          openFile();
+        }
+      }
     }
-}
-}
   }
 
   void close() throws IOException {
-synchronized (readerLock) {
-synchronized (this) {
-    recordCount = 0;
-    lastHeader = null;
-    reader.close();
-    writer.close();
-}
-}
+    synchronized (readerLock) {
+      synchronized (this) {
+        recordCount = 0;
+        lastHeader = null;
+        reader.close();
+        writer.close();
+      }
+    }
   }
 
   void delete() throws IOException {

@@ -128,7 +128,10 @@ final class TransportRpcClient implements RpcClient {
                   Runnable completion = () -> completeCall(link, kind, callback, response, failure);
                   // JRaft holds locks until this method returns. It waits for the disk after a
                   // failure, and after a probe, which starts a catch-up.
-                  if (hasReturned.get() && !isBulk && isAccepted && (isHeartbeat || call.hasEntries())) {
+                  if (hasReturned.get()
+                      && !isBulk
+                      && isAccepted
+                      && (isHeartbeat || call.hasEntries())) {
                     link.getCallbackExecutor().executeInlineIfIdle(completion);
                   } else if (kind == Kind.APPEND_ENTRIES && !isAccepted) {
                     link.getCallbackExecutor().execute(() -> completeFailedAppend(completion));

@@ -2,6 +2,7 @@ package dev.convoy.cluster.node;
 
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,6 +13,7 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.lock.LockMode;
 import dev.convoy.cluster.lock.RelationLock;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -178,16 +180,20 @@ final class LockFailoverTest {
     }
   }
 
-  /** stress-2: each waiter ended the epoch of any node that had missed its heartbeats. */
-  @Test
-  void keepsTheEpochOfASilentNodeThatOnlyWaits() throws Exception {
+  /**
+   * stress-2: each waiter ended the epoch of any node that had missed its heartbeats. A holder with
+   * a local mode is known issue queue-2.
+   */
+  @ParameterizedTest
+  @EnumSource(names = {"ACCESS_EXCLUSIVE", "ROW_EXCLUSIVE"})
+  void keepsTheEpochOfASilentNodeThatOnlyWaits(LockMode holderMode) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       CallInterceptor interceptor = new CallInterceptor(cluster, 1, 2, 3);
       Accounts accounts = Accounts.create(cluster, "accounts");
       List<Future<?>> waiters = new ArrayList<>();
       try (Transaction holder = accounts.begin(1)) {
-        lockAccounts(holder, LockMode.ACCESS_EXCLUSIVE, false);
+        lockAccounts(holder, holderMode, false);
         for (int nodeId : List.of(3, 1)) {
           Transaction waiter = accounts.begin(nodeId);
           waiters.add(
@@ -222,12 +228,18 @@ final class LockFailoverTest {
                 cluster.getNode(1).getStatus().nodes().stream()
                     .anyMatch(node -> node.node().nodeId() == 3 && node.state() == NodeState.DOWN));
         pollCount.set(0);
-        TestCluster.waitUntil("the last waiter has polled", () -> pollCount.get() >= 3);
+        TestCluster.waitUntil(
+            "the last waiter has polled",
+            () -> pollCount.get() >= 3 || waiters.getFirst().isDone());
         interceptor.setHandler(CallInterceptor.Call::send);
         cluster.waitUntilUp();
       }
-      for (Future<?> waiter : waiters) {
-        waiter.get();
+      waiters.getLast().get();
+      if (holderMode.isLocal()) {
+        KnownIssues.expectFailure(
+            "queue-2", () -> assertThatCode(waiters.getFirst()::get).doesNotThrowAnyException());
+      } else {
+        waiters.getFirst().get();
       }
     }
   }

@@ -159,8 +159,8 @@ final class StalledDiskTest {
   /** The leader reads entries for a lagging follower, after a new entry or an accepted probe. */
   @ParameterizedTest
   @CsvSource({"1, true", "6, true", "6, false"})
-  void handsOverAGroupWhoseLogReadDoesNotReturn(int shardCount, boolean appendsFirst, @TempDir Path directory)
-      throws Exception {
+  void handsOverAGroupWhoseLogReadDoesNotReturn(
+      int shardCount, boolean appendsFirst, @TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, shardCount, 3)) {
       // No snapshot may replace the entries that the follower lacks.
       cluster.setMaxLogBytes(64 << 20);
@@ -205,7 +205,9 @@ final class StalledDiskTest {
     }
   }
 
-  /** Makes each read of {@code logFile} complete {@code readStart} and wait for {@code stallEnd}. */
+  /**
+   * Makes each read of {@code logFile} complete {@code readStart} and wait for {@code stallEnd}.
+   */
   private static void blockReads(
       Object logFile, CompletableFuture<Void> readStart, CompletableFuture<Void> stallEnd)
       throws Exception {

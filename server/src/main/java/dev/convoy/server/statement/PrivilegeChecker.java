@@ -242,7 +242,11 @@ record PrivilegeChecker(
   /** DROP OWNED leaves such an object to its session, for which it would block the name. */
   private boolean isOwnerlessTemporary(RelationDescriptor object) {
     Securable relation = Securable.of(object);
-    return relation.isTemporary() && authorizer.getLatestList(relation).ownerName().equals(AccessControlList.DROPPED_OWNER_NAME);
+    return relation.isTemporary()
+        && authorizer
+            .getLatestList(relation)
+            .ownerName()
+            .equals(AccessControlList.DROPPED_OWNER_NAME);
   }
 
   private void checkCreation(String schema) {

@@ -323,10 +323,10 @@ final class DefinitionLister {
     SequencePosition position;
     try {
       position =
-        context
-            .cluster()
-            .getSequences()
-            .readFurthestPosition(sequence, context.snapshot(), Cancellation::checkCancellation);
+          context
+              .cluster()
+              .getSequences()
+              .readFurthestPosition(sequence, context.snapshot(), Cancellation::checkCancellation);
     } catch (SqlException e) {
       if (requiresPositions || e.getState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
         throw e;

@@ -114,7 +114,8 @@ public record SystemContext(
    * of a sequence, so this raises 40001 if one has followed the snapshot.
    */
   private List<Definition> listCommittedDefinitions() {
-    List<Definition> definitions = new DefinitionLister(this, /* requiresPositions= */ true).listDefinitions();
+    List<Definition> definitions =
+        new DefinitionLister(this, /* requiresPositions= */ true).listDefinitions();
     if (snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
       return definitions;
     }

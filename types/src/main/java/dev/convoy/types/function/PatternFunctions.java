@@ -87,7 +87,10 @@ final class PatternFunctions {
         .markFailing();
     table
         .define(
-            "regexp_count", INTEGER, List.of(TEXT, TEXT), call -> searchSubject(call, 1, text -> streamMatches(call, "", text).count()))
+            "regexp_count",
+            INTEGER,
+            List.of(TEXT, TEXT),
+            call -> searchSubject(call, 1, text -> streamMatches(call, "", text).count()))
         .markFailing();
     table
         .define(
@@ -208,8 +211,11 @@ final class PatternFunctions {
         });
   }
 
-  /** Applies {@code search} to the encoded subject, and reserves {@code copyCount} copies meanwhile. */
-  private static <T extends @Nullable Object> T searchSubject(Arguments call, int copyCount, Function<byte[], T> search) {
+  /**
+   * Applies {@code search} to the encoded subject, and reserves {@code copyCount} copies meanwhile.
+   */
+  private static <T extends @Nullable Object> T searchSubject(
+      Arguments call, int copyCount, Function<byte[], T> search) {
     try (WorkingMemory memory = new WorkingMemory()) {
       memory.addBytes((long) copyCount * call.getText(0).length());
       return search.apply(call.getText(0).getBytes(UTF_8));
@@ -231,16 +237,19 @@ final class PatternFunctions {
   }
 
   private static Stream<RegexMatch> streamMatches(Arguments call, String flags, byte[] text) {
-    return Stream.generate(compileRegex(call, flags).findMatches(text))
-        .takeWhile(Objects::nonNull);
+    return Stream.generate(compileRegex(call, flags).findMatches(text)).takeWhile(Objects::nonNull);
   }
 
   private static @Nullable Object mapFirstMatch(
       Arguments call, Function<RegexMatch, @Nullable Object> mapper) {
-    return PatternFunctions.<@Nullable Object>searchSubject(call, 1, text -> {
-    RegexMatch match =
-        compileRegex(call, getFlagsWithoutGlobal(call)).findMatches(text).get();
-    return match == null ? null : mapper.apply(match);});
+    return PatternFunctions.<@Nullable Object>searchSubject(
+        call,
+        1,
+        text -> {
+          RegexMatch match =
+              compileRegex(call, getFlagsWithoutGlobal(call)).findMatches(text).get();
+          return match == null ? null : mapper.apply(match);
+        });
   }
 
   /** Returns the capture groups, or the whole match if there is none. */

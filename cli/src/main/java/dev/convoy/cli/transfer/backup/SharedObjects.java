@@ -5,14 +5,14 @@ import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SequenceAdvancer;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.CallSignatures;
+import dev.convoy.repository.BackupCatalog;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.EnumType;
-import dev.convoy.cluster.Sequences;
-import dev.convoy.repository.BackupCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.sql.SQLException;
@@ -51,7 +51,8 @@ final class SharedObjects {
             .stream()
             .filter(row -> row.get(1).equals(label.name()) || isEqual(row.getFirst(), stored.sql()))
             .toList();
-    if (rows.stream().anyMatch(row -> row.getFirst().endsWith(BackupCatalog.Definition.UNKNOWN_POSITION))) {
+    if (rows.stream()
+        .anyMatch(row -> row.getFirst().endsWith(BackupCatalog.Definition.UNKNOWN_POSITION))) {
       SqlException failure = Sequences.createUnknownPosition(label.name());
       throw new SQLException(failure.getMessage(), failure.getState().getCode(), failure);
     }
