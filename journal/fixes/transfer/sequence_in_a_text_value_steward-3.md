@@ -6,7 +6,7 @@ Found by independent test, steward-3.
 
 **Cause.** Outside functions, `DefinitionSelector` found only the literal that the catalog prints for a bound sequence. In a function it took `_data` for a whole schema name.
 
-**Fix.** Any definition uses a sequence whose qualified name is one of its literals, or whose name is the first argument of `nextval` or a user's function.
+**Fix.** Any definition uses a sequence whose qualified name is one of its literals, or whose name is the first argument of `nextval` or of a function that passes it to one (narrowed by transit-6).
 A literal that is not the whole argument of a sequence function matches the end of a schema name. A name that is computed in another way is still not found.
 
 **Test.** `SingleTableRestoreTest.createsASequenceThatATextValueNames`, seen to fail first.

@@ -151,6 +151,47 @@ final class SingleTableRestoreTest {
     assertThat(insertOrder()).isEqualTo("1");
   }
 
+  /** transit-6 */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "@.get_next('numbers')",
+        "nextval(CAST('numbers' AS text))",
+        "length(@.format_kind('invoice')) - 7 + @.get_next('numbers')"
+      })
+  void selectsNoUnrelatedSequenceWithTheNameOfAnArgument(String defaultSql) throws SQLException {
+    String tenant =
+        """
+        CREATE SEQUENCE @.numbers; CREATE SEQUENCE @.invoice; SELECT setval('@.invoice', 9);
+        CREATE FUNCTION @.get_next(name text) RETURNS bigint LANGUAGE sql SET search_path = @ AS 'SELECT nextval(name)';
+        CREATE FUNCTION @.format_kind(kind text) RETURNS text RETURN upper(kind);
+        SET search_path = @; CREATE TABLE @.orders (id bigint DEFAULT %s);"""
+            .formatted(defaultSql);
+    takeBackup(tenant.replace("@", "globex") + tenant.replace("@", "acme"));
+    client.execute(
+        """
+        DROP SCHEMA globex CASCADE; DROP TABLE acme.orders; DROP SEQUENCE acme.numbers;
+        ALTER SEQUENCE acme.invoice RESTART""");
+    restoreOrders().getCheckedOutput();
+    assertThat(insertOrder()).isEqualTo("1");
+    assertThat(client.queryRows("SELECT 1 FROM pg_namespace WHERE nspname = 'globex'")).isEmpty();
+  }
+
+  /** steward-3 */
+  @Test
+  void createsASequenceWhoseNamePassesThroughTwoFunctions() throws Exception {
+    takeBackup(
+        """
+        SET search_path = acme; CREATE SEQUENCE numbers;
+        CREATE FUNCTION get_next(name text) RETURNS bigint LANGUAGE sql AS 'SELECT nextval(name)';
+        CREATE FUNCTION get_id(name text) RETURNS bigint LANGUAGE sql AS 'SELECT acme.get_next(name)';
+        CREATE TABLE orders (id bigint DEFAULT get_id('numbers'))""");
+    client.execute("DROP TABLE orders; DROP SEQUENCE numbers");
+    restoreOrders().getCheckedOutput();
+    String sequence = client.queryValue("SELECT to_regclass('acme.numbers') IS NOT NULL");
+    KnownIssues.expectFailure("steward-3", () -> assertThat(sequence).isEqualTo("t"));
+  }
+
   /** steward-4 */
   @Test
   void ignoresTheChangedObjectsOfAnotherTenant() throws SQLException {

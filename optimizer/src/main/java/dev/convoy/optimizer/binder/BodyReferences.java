@@ -82,12 +82,26 @@ public record BodyReferences(List<?> trees, @Nullable List<String> fixedPath) {
     }
   }
 
+  /**
+   * Returns whether a sequence function gets a name from a parameter or column, and may find that
+   * name in {@code schema}.
+   */
+  public boolean resolvesSequenceNameIn(String schema) {
+    return canResolveTo(null, schema)
+        && SyntaxTrees.streamNodes(trees, Term.FunctionCall.class)
+            .filter(SequenceCalls::isSequenceCall)
+            .map(call -> removeCasts(call.arguments().getFirst()))
+            .anyMatch(argument -> argument instanceof Term.Name || argument instanceof Term.Parameter);
+  }
+
+  private static Term removeCasts(Term term) {
+    return term instanceof Term.TypeCast cast ? removeCasts(cast.operand()) : term;
+  }
+
   private static Stream<String> findLiteral(Term argument) {
-    return switch (argument) {
-      case Term.StringLiteral literal -> Stream.of(literal.value());
-      case Term.TypeCast cast -> findLiteral(cast.operand());
-      default -> Stream.empty();
-    };
+    return removeCasts(argument) instanceof Term.StringLiteral literal
+        ? Stream.of(literal.value())
+        : Stream.empty();
   }
 
   private long countLiterals(String name) {

@@ -189,33 +189,67 @@ final class DefinitionSelector {
 
   /** The name after FUNCTION is that of {@code user} itself, which may be another overload. */
   private static boolean namesOverload(Definition user, Definition function) {
-    TableLabel label = TableLabel.parse(function.table());
-    int signatureStart = label.name().lastIndexOf('(');
-    String name =
-        new ObjectReferences.Name(false, label.schema(), label.name().substring(0, signatureStart))
-            .toSql();
+    String label = TableLabel.parse(function.table()).name();
+    int signatureStart = label.lastIndexOf('(');
+    String name = formatFunctionName(function);
     return Pattern.compile("(?<!\\w(?!\")|\\bFUNCTION )" + Pattern.quote(name) + "(?!\\w)")
         .matcher(user.sql())
         .results()
         .anyMatch(
             match ->
                 CallSignatures.canSelectOverload(
-                    user.sql().substring(match.end()), label.name().substring(signatureStart)));
+                    user.sql().substring(match.end()), label.substring(signatureStart)));
+  }
+
+  private static String formatFunctionName(Definition function) {
+    TableLabel label = TableLabel.parse(function.table());
+    String name = label.name().substring(0, label.name().lastIndexOf('('));
+    return new ObjectReferences.Name(false, label.schema(), name).toSql();
   }
 
   /**
    * A default, check or policy can name a sequence in a text value, which the catalog prints as it
-   * was written. Without a schema, it must be the first argument of nextval or a user's function.
+   * was written. A name without a schema that may denote several sequences selects only the one in
+   * the schema of {@code user}.
    */
-  private static boolean passesSequenceName(Definition user, Definition sequence) {
-    return !Set.of("function", "comment", "sequence").contains(user.kind())
-        && Pattern.compile(
-                "(?i)(?:'\"?%s\"?\\.|(?:nextval|currval|\\.[\\w\"]++(?: USING '[^']*+' )?)(?:\\(|CAST)++')\"?%s\"?'"
-                    .formatted(
-                        Pattern.quote(getSchema(sequence)),
-                        Pattern.quote(TableLabel.parse(sequence.table()).name())))
-            .matcher(user.sql())
-            .find();
+  private boolean passesSequenceName(Definition user, Definition sequence) {
+    String name = TableLabel.parse(sequence.table()).name();
+    String namePattern = "\"?" + Pattern.quote(name) + "\"?'";
+    if (Set.of("function", "comment", "sequence").contains(user.kind())
+        || !containsPattern(user, namePattern)) {
+      return false;
+    }
+    if (containsPattern(user, "'\"?" + Pattern.quote(getSchema(sequence)) + "\"?\\." + namePattern)) {
+      return true;
+    }
+    List<Definition> candidates =
+        listSequences().stream()
+            .filter(other -> TableLabel.parse(other.table()).name().equals(name))
+            .filter(other -> resolvesArgumentIn(user, namePattern, getSchema(other)))
+            .toList();
+    return candidates.contains(sequence)
+        && (getSchema(sequence).equals(getSchema(user))
+            || candidates.stream().allMatch(other -> other.table().equals(sequence.table())));
+  }
+
+  /**
+   * Returns whether {@code user} has a call whose first argument matches {@code namePattern}, and
+   * whose function may look for a sequence of that name in {@code schema}.
+   */
+  private boolean resolvesArgumentIn(Definition user, String namePattern, String schema) {
+    String argumentPattern = "(?: USING '[^']*+' )?(?:\\(|CAST)++'" + namePattern;
+    return containsPattern(user, "(?:nextval|currval)" + argumentPattern)
+        || usableObjects.stream()
+            .filter(object -> object.kind().equals("function") && user.namesObject(object))
+            .filter(function -> getReferences(function.sql()).resolvesSequenceNameIn(schema))
+            .anyMatch(
+                function ->
+                    containsPattern(
+                        user, Pattern.quote(formatFunctionName(function)) + argumentPattern));
+  }
+
+  private static boolean containsPattern(Definition definition, String pattern) {
+    return Pattern.compile(pattern, Pattern.CASE_INSENSITIVE).matcher(definition.sql()).find();
   }
 
   private static boolean namesSequence(Definition user, Definition sequence) {
