@@ -8,14 +8,14 @@ Found by independent test, archive-1.
 
 **Fix.** `DefaultCollationRewriter` gives each case mapping, `ILIKE` and regular expression of an imported definition a `COLLATE` clause. `CollationDeriver` derives PostgreSQL's collation of its input
 from the parse tree and the dump's columns, domains, views and functions, because the binder does not distinguish the default collation from `C`.
-A definition is left out and reported if that collation is unknown, or if it passes text with `C` to a quoted body whose result depends on it.
+An operation whose collation is unknown, or is that of a quoted body's arguments, gets no clause (transit-3), and a clause does not reach the result (transit-2).
 A subscription creates no definition with such an operation: its only defaults are literals.
 
 **Open.** A statement of the user has the cluster's default: `upper('ä')` names no imported object, and the cluster's other tables rely on `C`.
-A quoted body has one text for all arguments. It is rewritten for the default collation, since a parameter or a literal is the usual argument, so a user's call with an argument that has `C` now differs.
+The cluster has no collation that maps all letters and yields to `C`, so the same holds for a computed column of a view, and `default_column || c_column` has `C.utf8` there.
 
 **Tried and undone.** Refusing such a dump without `--byte-order-text`. That contradicted the decision that a default of `C.utf8` becomes that collation, and differed from subscriptions.
 
 **Test.** `DumpedCollationTest` compares the imported definitions with PostgreSQL, and was seen to fail without the fix. It and `ImportedMeaningTest.keepsTheDefaultCollationOfUnicode` expect the open failures.
 
-**Cost.** The definitions that are left out. Time is not measured.
+**Cost.** Not measured.

@@ -8,6 +8,7 @@ import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -55,6 +56,9 @@ final class DumpedCollationTest {
       SELECT upper(size::text) || upper(max(code)) FROM towns GROUP BY size
       SELECT concat(fold('ä'), fold_standard('ä'), fold_standard(code), upper(fold_standard(code) || 'ä'), get_name(details), add_suffix(code)) FROM towns
       SELECT concat(upper(t.code), upper(t.details ->> 'key'), upper(l.letter)) FROM unicode.list_towns() t, unicode.list_letters() l
+      SELECT concat(fold(code), fold(name || code), fold(details ->> 'key'), fold(value => 'ä'), join_folded(name, code), join_folded('ä', 'ö', '2020-01-01', '{a}')) FROM towns
+      SELECT concat(upper(name), upper(code)) FROM (SELECT * FROM towns JOIN (SELECT 1 AS id) o USING (id)) s
+      SELECT concat(upper, (regexp_match('ä', '\\w'))[1], regexp_split_to_table('ä-', '\\W+$x')) FROM (SELECT upper('ä')) s
       SELECT upper(nspname || 'ä') FROM pg_namespace WHERE nspname ~ '^public$'
       """;
 
@@ -110,6 +114,7 @@ final class DumpedCollationTest {
         CREATE FUNCTION fold_standard(value text) RETURNS text RETURN upper(value);
         CREATE FUNCTION get_name(details jsonb) RETURNS text LANGUAGE sql AS $$SELECT lower(details ->> 'name')$$;
         CREATE FUNCTION add_suffix(value text) RETURNS text LANGUAGE sql AS $$SELECT value || upper('ä')$$;
+        CREATE FUNCTION join_folded(a text, b text, day date DEFAULT NULL, tags text[] DEFAULT NULL) RETURNS text LANGUAGE sql AS 'SELECT upper(a) || unicode.fold(b)';
         CREATE FUNCTION list_towns() RETURNS SETOF towns LANGUAGE sql AS 'SELECT * FROM unicode.towns';
         CREATE FUNCTION list_letters() RETURNS TABLE (id integer, letter text) LANGUAGE sql AS 'SELECT id, code FROM unicode.towns';""");
     List<String> statements = new ArrayList<>(List.of("TABLE stored"));
@@ -161,26 +166,98 @@ final class DumpedCollationTest {
     }
   }
 
+  /** transit-3 */
   @Test
-  void leavesOutWhatNoClauseCanKeep() throws Exception {
+  void keepsCallsWhoseArgumentsHaveC() throws Exception {
     postgres.execute(
         """
-        CREATE VIEW folded AS SELECT fold(code) FROM towns;
-        CREATE FUNCTION fold_code() RETURNS text LANGUAGE sql AS 'SELECT unicode.fold(code) FROM unicode.towns';
-        ALTER TABLE towns ALTER title SET DEFAULT fold('ä' COLLATE "C"), ENABLE ROW LEVEL SECURITY;
-        CREATE POLICY everything ON towns USING (true);
-        CREATE POLICY secret ON towns AS RESTRICTIVE USING (fold(code) <> 'ä');""");
-    CommandResult result = importDatabase("--format=plain");
-    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
-    assertThat(result.output())
-        .contains(
-            "left out: CREATE VIEW unicode.folded",
-            "left out: CREATE FUNCTION unicode.fold_code",
-            "left out: unicode.towns.title: DEFAULT",
-            "left out: unicode.towns: all policies");
-    assertThat(convoy.queryValue("SELECT count(*) FROM towns")).isEqualTo("1");
-    String folded = convoy.queryValue("SELECT fold(code) FROM towns");
-    KnownIssues.expectFailure("archive-1", () -> assertThat(folded).isEqualTo("äBäB"));
+        CREATE FUNCTION is_word(value text) RETURNS boolean LANGUAGE sql AS $$SELECT value ~ '^\\w+$'$$;
+        CREATE TABLE parts (code text COLLATE "C" CHECK (is_word(code)), mark text DEFAULT fold('ä' COLLATE "C"));
+        ALTER TABLE towns ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY visible ON towns USING (fold(current_user) <> name);""");
+    importDatabase("--format=plain").getCheckedOutput();
+    assertSameResults(
+        List.of(
+            "INSERT INTO parts VALUES ('a') RETURNING *",
+            "INSERT INTO parts VALUES ('ä') RETURNING *",
+            "SELECT fold(code), fold(name) FROM towns",
+            "SELECT policyname FROM pg_policies WHERE schemaname = 'unicode'"));
+  }
+
+  /** transit-2 */
+  @Test
+  void keepsAddedClausesOutOfResults() throws Exception {
+    postgres.execute(
+        """
+        CREATE VIEW codes AS SELECT coalesce(code, lower('N/A')) AS a, lower(details ->> 'key') || code AS b,
+          name || upper('x') AS c, lower(name) AS d, (regexp_match(size::text, '.'))[1] || code AS e FROM towns;
+        CREATE FUNCTION get_prefix() RETURNS text LANGUAGE sql AS $$SELECT upper('id-')$$;""");
+    importDatabase("--format=plain").getCheckedOutput();
+    assertSameResults(
+        List.of(
+            "SELECT upper(a), upper(b), upper(c), upper(d), upper(e) FROM codes",
+            "SELECT upper(get_prefix() || code), upper(get_prefix() || name) FROM towns"));
+  }
+
+  @Test
+  void derivesTheCollationsOfOwnStatements() throws Exception {
+    postgres.execute(
+        """
+        CREATE VIEW labels AS SELECT lower(details ->> 'key') AS a, name || code AS b, fold('x') || code AS c FROM towns;
+        CREATE FUNCTION fold_standard(value text) RETURNS text RETURN lower(value);
+        CREATE VIEW letters AS SELECT 1 AS id, 'ä' AS letter;
+        CREATE FUNCTION get_letter() RETURNS text LANGUAGE sql
+          AS 'SELECT upper(letter) FROM (SELECT * FROM unicode.towns JOIN unicode.letters USING (id)) s';""");
+    importDatabase("--format=plain").getCheckedOutput();
+    for (String value :
+        List.of(
+            "fold('ä')",
+            "upper(a)",
+            "upper(b)",
+            "upper(c)",
+            "upper(fold_standard(code))",
+            "get_letter()")) {
+      String sql = "SELECT " + value + " FROM labels, towns";
+      String actual = convoy.queryValue(sql);
+      String expected = postgres.queryValue(sql);
+      KnownIssues.expectFailure("archive-1", () -> assertThat(actual).as(sql).isEqualTo(expected));
+    }
+  }
+
+  /** transit-7 */
+  @Test
+  void mapsOnlyAsciiLettersOfSqlAscii() throws Exception {
+    importText("SQL_ASCII", "text", "äb").getCheckedOutput();
+    assertThat(convoy.queryValue("SELECT upper(label) FROM labels")).isEqualTo("äB");
+    String length = convoy.queryValue("SELECT length(label) FROM labels");
+    KnownIssues.expectFailure("transit-7", () -> assertThat(length).isEqualTo("3"));
+  }
+
+  /** transit-8 */
+  @Test
+  void truncatesNoNameThatIsLongerInUtf8() throws Exception {
+    CommandResult refusal = importText("LATIN1", "name", "ä".repeat(40));
+    assertThat(refusal.exitStatus()).as(refusal.output()).isEqualTo(1);
+    assertThat(refusal.output()).contains("holds only 63 byte(s)");
+  }
+
+  /** Imports a table with one {@code value} from a database whose locale is C.utf8. */
+  private CommandResult importText(String encoding, String type, String value) throws Exception {
+    Path dump =
+        Files.writeString(
+            directory.resolve("dump.sql"),
+            """
+            CREATE DATABASE shop WITH ENCODING = '%s' LOCALE = 'C.utf8';
+            CREATE SCHEMA unicode;
+            CREATE TABLE unicode.labels (
+                label %s
+            );
+            COPY unicode.labels (label) FROM stdin;
+            %s
+            \\.
+            """
+                .formatted(encoding, type, value));
+    return TransferCommands.runCommand(cluster, "import", dump);
   }
 
   private void assertSameResults(List<String> statements) {

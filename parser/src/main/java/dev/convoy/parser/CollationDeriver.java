@@ -1,6 +1,7 @@
 package dev.convoy.parser;
 
 import static dev.convoy.parser.DerivedCollation.C;
+import static dev.convoy.parser.DerivedCollation.COMPUTED;
 import static dev.convoy.parser.DerivedCollation.DEFAULT;
 import static dev.convoy.parser.DerivedCollation.NONE;
 import static dev.convoy.parser.DerivedCollation.mergeAll;
@@ -101,7 +102,7 @@ final class CollationDeriver {
       case LiteralContext literal when literal.PARAMETER() != null ->
           outerNames.getCollation(
               Math.max(Lexemes.parseInteger(literal.getText().substring(1)) - 1, 0));
-      case LiteralContext literal -> literal.string() != null ? DEFAULT : NONE;
+      case LiteralContext literal -> literal.string() != null ? COMPUTED : NONE;
       case TypedLiteralContext literal ->
           literal.literalType().qualifiedName() != null
               ? definitions.getTypeCollation(literal.literalType().qualifiedName())
@@ -113,7 +114,7 @@ final class CollationDeriver {
       case InfixOperationContext operation ->
           switch (TermBuilder.getSymbol(operation.otherOperator())) {
             case "||" -> mergeOperands(operation.valueExpression());
-            case "->>", "#>>" -> DEFAULT.mergeWith(deriveCollation(operation.valueExpression(1)));
+            case "->>", "#>>" -> COMPUTED.mergeWith(deriveCollation(operation.valueExpression(1)));
             default -> NONE;
           };
       case CaseWhenContext choice ->
@@ -160,7 +161,7 @@ final class CollationDeriver {
 
   /** A string constant has the collation of its type, and a domain with C overrides its input. */
   private DerivedCollation deriveCast(ParserRuleContext operand, TypeNameContext type) {
-    DerivedCollation typeCollation = definitions.getTypeCollation(type);
+    DerivedCollation typeCollation = definitions.getValueCollation(type);
     boolean isConstant =
         operand.getStart().equals(operand.getStop())
             && !QueryScopes.findNodes(operand, StringContext.class).isEmpty();
@@ -201,7 +202,8 @@ final class CollationDeriver {
         && (call.functionName().label() != null || !FunctionRegistry.containsFunction(name))) {
       return SourceDefinitions.selectCollation(
               overloads.stream().map(function -> listResultColumns(function, name).getCollation(0)))
-          .applyToResult(input);
+          .applyToResult(input)
+          .toDefaultIfComputed();
     }
     if (ARGUMENT_TYPE_FUNCTIONS.contains(name)) {
       return input;
@@ -213,7 +215,7 @@ final class CollationDeriver {
     }
     boolean returnsName =
         builtInTypes.stream().anyMatch(type -> type.getScalarType().kind() == TypeKind.NAME);
-    return (returnsName ? C : DEFAULT).applyToResult(input);
+    return (returnsName ? C : COMPUTED).applyToResult(input);
   }
 
   private RelationCollations listResultColumns(CreateFunctionContext function, String name) {
@@ -358,7 +360,9 @@ final class CollationDeriver {
               .anyMatch(
                   name -> RelationReferences.findCommonTable(name).equals(Optional.of(table)));
       relation =
-          (isRecursive ? deriveTerm(listTerms(query).getFirst()) : deriveColumns(query))
+          (isRecursive
+                  ? deriveTerm(listTerms(query).getFirst()).toDefaultIfComputed()
+                  : deriveColumns(query))
               .renameColumns(Lexemes.getNames(table.identifierList()));
       commonTables.put(table, relation);
     }

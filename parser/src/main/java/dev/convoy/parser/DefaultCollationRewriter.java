@@ -1,11 +1,15 @@
 package dev.convoy.parser;
 
 import static dev.convoy.parser.DerivedCollation.C;
+import static dev.convoy.parser.DerivedCollation.COMPUTED;
 import static dev.convoy.parser.DerivedCollation.DEFAULT;
 import static dev.convoy.parser.DerivedCollation.NONE;
+import static dev.convoy.parser.DerivedCollation.PARAMETER;
+import static dev.convoy.parser.DerivedCollation.UNKNOWN;
 
 import dev.convoy.parser.grammar.PostgresParser.AlterDomainContext;
 import dev.convoy.parser.grammar.PostgresParser.AlterTableContext;
+import dev.convoy.parser.grammar.PostgresParser.CallContext;
 import dev.convoy.parser.grammar.PostgresParser.CollateContext;
 import dev.convoy.parser.grammar.PostgresParser.CreateDomainContext;
 import dev.convoy.parser.grammar.PostgresParser.CreateFunctionContext;
@@ -15,6 +19,7 @@ import dev.convoy.parser.grammar.PostgresParser.FunctionCallContext;
 import dev.convoy.parser.grammar.PostgresParser.FunctionOptionContext;
 import dev.convoy.parser.grammar.PostgresParser.InfixOperationContext;
 import dev.convoy.parser.grammar.PostgresParser.LikeContext;
+import dev.convoy.parser.grammar.PostgresParser.NamedArgumentsContext;
 import dev.convoy.parser.grammar.PostgresParser.OtherOperatorContext;
 import dev.convoy.parser.grammar.PostgresParser.ParameterContext;
 import dev.convoy.parser.grammar.PostgresParser.QuantifiedContext;
@@ -37,12 +42,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rewrites the definitions of a database whose default collation is C.utf8 so that they keep their
  * meaning under the default C. Each operation whose result differs between the two gets a COLLATE
- * clause with the collation that PostgreSQL derives for its input.
+ * clause with the collation that PostgreSQL derives for its input. An input whose collation is
+ * unknown, or is that of a quoted body's arguments, gets no clause, so the cluster derives it.
  */
 public final class DefaultCollationRewriter {
   private static final Pattern SENSITIVE_OPERATOR = Pattern.compile("!?~(~?\\*)?");
   private static final Pattern SENSITIVE_FUNCTION =
       Pattern.compile("upper|lower|initcap|regexp_\\w+");
+  private static final Pattern TEXT_FUNCTION =
+      Pattern.compile("upper|lower|initcap|substring|regexp_(replace|substr|split_to_table)");
+  private static final Pattern TEXT_ARRAY_FUNCTION =
+      Pattern.compile("regexp_(match|matches|split_to_array)");
+  private static final String C_NAME = "\"C\"";
   private static final String UNICODE_NAME = '"' + Collation.C_UTF8.getSqlName() + '"';
 
   private record Edit(Interval range, String text) {}
@@ -56,7 +67,7 @@ public final class DefaultCollationRewriter {
 
   /**
    * {@code sql} is one statement or expression. It stays as it is if its syntax is not supported.
-   * Raises 0A000 if no COLLATE clause is known to keep its meaning.
+   * Raises an error if it names a collation that is not supported.
    */
   public String rewriteDefinition(String sql) {
     return tryParse(sql).map(tree -> rewriteTree(sql, tree, listOuterNames(tree))).orElse(sql);
@@ -99,7 +110,7 @@ public final class DefaultCollationRewriter {
       if (isSensitive(node, deriver)) {
         addClauses(node, deriver, edits);
       } else if (node instanceof FunctionCallContext call) {
-        checkArguments(call, deriver);
+        addArgumentClauses(call, deriver, edits);
       } else if (node instanceof CollateContext collate
           && Lexemes.getQualifiedName(collate.qualifiedName()).name().equals("default")) {
         edits.add(new Edit(SqlParser.getRange(collate.qualifiedName()), UNICODE_NAME));
@@ -108,7 +119,8 @@ public final class DefaultCollationRewriter {
         if (body != null) {
           edits.add(
               new Edit(
-                  SqlParser.getRange(body), quoteBody(body, rewriteBody(function, body, DEFAULT))));
+                  SqlParser.getRange(body),
+                  quoteBody(body, rewriteBody(function, body, PARAMETER))));
         }
       }
     }
@@ -145,47 +157,112 @@ public final class DefaultCollationRewriter {
   }
 
   /** C.utf8 on one operand applies to the operation, whereas C must be on each that has C.utf8. */
-  private static void addClauses(
-      ParserRuleContext operation, CollationDeriver deriver, List<Edit> edits) {
+  private void addClauses(ParserRuleContext operation, CollationDeriver deriver, List<Edit> edits) {
     List<ParserRuleContext> operands = CollationDeriver.listOperands(operation);
-    if (operands.isEmpty()) {
-      return;
-    }
     DerivedCollation input = deriver.mergeOperands(operands);
-    if (!input.canBeC()) {
-      // A first operand that is not text selects a user's overload, or is NULL.
-      if (deriver.deriveCollation(operands.getFirst()) != NONE) {
-        addClause(operands.getFirst(), UNICODE_NAME, edits);
-      }
+    if (!needsClause(input)) {
       return;
     }
-    if (input == DerivedCollation.UNKNOWN
-        || (operands.getLast() instanceof SubqueryContext subquery
-            && deriver.deriveCollation(subquery) != C)) {
-      throw SqlException.createUnsupported(
-          "deriving the collation of " + Lexemes.getSourceText(operation));
+    if (input.canBeC()) {
+      operands.stream()
+          .filter(operand -> !(operand instanceof SubqueryContext))
+          .filter(operand -> deriver.deriveCollation(operand) != NONE)
+          .forEach(operand -> addClause(operand, C_NAME, edits));
+    } else if (deriver.deriveCollation(operands.getFirst()) != NONE) {
+      // A first operand that is not text selects a user's overload, or is NULL.
+      addClause(operands.getFirst(), UNICODE_NAME, edits);
+      if (input == COMPUTED) {
+        resetResultCollation(operation, edits);
+      }
     }
-    operands.stream()
-        .filter(operand -> !(operand instanceof SubqueryContext))
-        .filter(operand -> deriver.deriveCollation(operand) != NONE)
-        .forEach(operand -> addClause(operand, "\"C\"", edits));
+  }
+
+  private static boolean needsClause(DerivedCollation input) {
+    return input != NONE && input != PARAMETER && input != UNKNOWN;
+  }
+
+  /**
+   * C.utf8 overrides C in the cluster, whereas PostgreSQL's default yields to it, so an added
+   * clause must not reach the result. The cast keeps COLLATE "C" from overriding the adjacent
+   * operands.
+   */
+  private void resetResultCollation(ParserRuleContext operation, List<Edit> edits) {
+    String name =
+        switch (operation) {
+          case SubstringContext _ -> "substring";
+          case FunctionCallContext call
+              when call.getParent() instanceof CallContext
+                  && definitions.findFunctions(call).isEmpty() ->
+              Lexemes.getTokenName(call.functionName().getStop());
+          default -> "";
+        };
+    boolean returnsArray = TEXT_ARRAY_FUNCTION.matcher(name).matches();
+    if (returnsArray || TEXT_FUNCTION.matcher(name).matches()) {
+      String type = returnsArray ? "text[]" : "text";
+      encloseNode(operation, "(CAST(", " COLLATE " + C_NAME + " AS " + type + "))", edits);
+    }
   }
 
   private static void addClause(ParserRuleContext operand, String quotedName, List<Edit> edits) {
-    Interval range = SqlParser.getRange(operand);
-    edits.add(new Edit(Interval.of(range.a, range.a - 1), "(("));
-    edits.add(new Edit(Interval.of(range.b + 1, range.b), ") COLLATE " + quotedName + ")"));
+    encloseNode(operand, "((", ") COLLATE " + quotedName + ")", edits);
   }
 
-  /** A quoted body has the collation of its arguments, and is rewritten for the default one. */
-  private void checkArguments(FunctionCallContext call, CollationDeriver deriver) {
+  /** Encloses {@code node} together with the text of the earlier {@code edits} at its bounds. */
+  private static void encloseNode(
+      ParserRuleContext node, String prefix, String suffix, List<Edit> edits) {
+    Interval range = SqlParser.getRange(node);
+    edits.addFirst(new Edit(Interval.of(range.a, range.a - 1), prefix));
+    edits.add(new Edit(Interval.of(range.b + 1, range.b), suffix));
+  }
+
+  /**
+   * A parameter of a quoted body has the collation of the call in PostgreSQL, and that of its own
+   * argument in the cluster.
+   */
+  private void addArgumentClauses(
+      FunctionCallContext call, CollationDeriver deriver, List<Edit> edits) {
     List<CreateFunctionContext> overloads = definitions.findFunctions(call);
-    if (!overloads.isEmpty()
-        && deriver.mergeOperands(CollationDeriver.listOperands(call)).canBeC()
-        && overloads.stream().anyMatch(this::dependsOnArguments)) {
-      throw SqlException.createUnsupported(
-          "an argument with the collation \"C\" in " + Lexemes.getSourceText(call));
+    if (overloads.stream().noneMatch(this::dependsOnArguments)) {
+      return;
     }
+    List<ParserRuleContext> arguments = CollationDeriver.listOperands(call);
+    DerivedCollation input = deriver.mergeOperands(arguments);
+    for (int index = 0; needsClause(input) && index < arguments.size(); index++) {
+      ParserRuleContext argument = arguments.get(index);
+      List<ParameterContext> parameters = findParameters(overloads, argument, index);
+      if (deriver.deriveCollation(argument) != NONE
+          && !parameters.isEmpty()
+          && parameters.stream().allMatch(parameter -> acceptsClause(parameter, argument))) {
+        addClause(argument, input.canBeC() ? C_NAME : UNICODE_NAME, edits);
+      }
+    }
+  }
+
+  /** Returns the parameters of {@code overloads} that may receive the argument at {@code index}. */
+  private static List<ParameterContext> findParameters(
+      List<CreateFunctionContext> overloads, ParserRuleContext argument, int index) {
+    return overloads.stream()
+        .map(DefaultCollationRewriter::listInputs)
+        .flatMap(
+            inputs ->
+                argument.getParent() instanceof NamedArgumentsContext named
+                    ? inputs.stream()
+                        .filter(
+                            input ->
+                                Lexemes.getName(
+                                        named.identifier(
+                                            CollationDeriver.listOperands(named).indexOf(argument)))
+                                    .equals(Lexemes.findName(input.identifier())))
+                    : inputs.stream().skip(index).limit(1))
+        .toList();
+  }
+
+  /**
+   * A clause makes a string constant text, which the parameter of an array type does not accept.
+   */
+  private boolean acceptsClause(ParameterContext parameter, ParserRuleContext argument) {
+    return definitions.getTypeCollation(parameter.typeName()) != NONE
+        && !(parameter.typeName().getText().endsWith("]") && argument.getText().endsWith("'"));
   }
 
   private boolean dependsOnArguments(CreateFunctionContext function) {

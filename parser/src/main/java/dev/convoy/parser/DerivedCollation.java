@@ -10,8 +10,12 @@ import java.util.stream.Stream;
 enum DerivedCollation {
   /** The type is not collatable. */
   NONE,
+  /** As {@link #DEFAULT}, for text that has C in the cluster, such as a literal. */
+  COMPUTED,
   /** C.utf8 without a COLLATE clause in the expression. */
   DEFAULT,
+  /** That of the arguments of a function with a quoted body. */
+  PARAMETER,
   /** Either {@link #DEFAULT} or {@link #C}. */
   UNKNOWN,
   C,
@@ -36,6 +40,11 @@ enum DerivedCollation {
    */
   DerivedCollation applyToResult(DerivedCollation input) {
     return this == NONE || input == NONE ? this : input;
+  }
+
+  /** Returns the collation of a value to which the cluster may add C.utf8 from another source. */
+  DerivedCollation toDefaultIfComputed() {
+    return this == COMPUTED ? DEFAULT : this;
   }
 
   boolean canBeC() {

@@ -59,6 +59,14 @@ record RelationCollations(List<Column> columns, DerivedCollation remainder) {
         remainder);
   }
 
+  RelationCollations toDefaultIfComputed() {
+    return new RelationCollations(
+        columns.stream()
+            .map(column -> new Column(column.name(), column.collation().toDefaultIfComputed()))
+            .toList(),
+        remainder);
+  }
+
   /** Returns the result of a set operation. */
   RelationCollations mergeWith(RelationCollations other) {
     return columns.size() != other.columns.size()

@@ -59,7 +59,8 @@ public final class SourceDefinitions {
     try {
       return new CollationDeriver(this)
           .deriveCollation(SqlParser.parseExpressionTree("NULL::" + type))
-          .toImplicit();
+          .toImplicit()
+          .toDefaultIfComputed();
     } catch (SqlException _) {
       // The type or the collation is not supported, so no definition can use the column.
       return NONE;
@@ -159,6 +160,16 @@ public final class SourceDefinitions {
     return selectCollation(findValues(domains, name).stream().map(Domain::own));
   }
 
+  /** Returns the collation of a value that has no source of a collation but {@code type}. */
+  DerivedCollation getValueCollation(TypeNameContext type) {
+    DerivedCollation collation = getTypeCollation(type);
+    QualifiedNameContext name = type.baseType().qualifiedName();
+    return collation == DEFAULT
+            && (name == null || findValues(domains, Lexemes.getQualifiedName(name)).isEmpty())
+        ? DerivedCollation.COMPUTED
+        : collation;
+  }
+
   /** Returns the collation of VALUE in the checks of a domain. */
   DerivedCollation getBaseCollation(QualifiedNameContext domain) {
     return selectCollation(
@@ -169,7 +180,9 @@ public final class SourceDefinitions {
   static DerivedCollation selectCollation(Stream<DerivedCollation> candidates) {
     List<DerivedCollation> collatable =
         candidates.filter(collation -> collation != NONE).distinct().toList();
-    return collatable.size() > 1 ? UNKNOWN : DerivedCollation.mergeAll(collatable.stream());
+    return collatable.size() > 1 && collatable.stream().anyMatch(DerivedCollation::canBeC)
+        ? UNKNOWN
+        : DerivedCollation.mergeAll(collatable.stream());
   }
 
   /** The text columns of the system catalogs have the collation C. */

@@ -91,7 +91,8 @@ public record BodyReferences(List<?> trees, @Nullable List<String> fixedPath) {
         && SyntaxTrees.streamNodes(trees, Term.FunctionCall.class)
             .filter(SequenceCalls::isSequenceCall)
             .map(call -> removeCasts(call.arguments().getFirst()))
-            .anyMatch(argument -> argument instanceof Term.Name || argument instanceof Term.Parameter);
+            .anyMatch(
+                argument -> argument instanceof Term.Name || argument instanceof Term.Parameter);
   }
 
   private static Term removeCasts(Term term) {

@@ -33,7 +33,7 @@ record DefaultCollation(String sortLocale, String characterLocale, String encodi
   }
 
   boolean isUnicode() {
-    return isUnicodeLocale(characterLocale);
+    return isUnicodeLocale(characterLocale) && !TypeMapping.hasOnlyAsciiLetters(encoding);
   }
 
   String describeUnsupportedSetting() {

@@ -46,6 +46,11 @@ public final class TypeMapping {
     return encoding.matches("UTF8|LATIN1|SQL_ASCII");
   }
 
+  /** In SQL_ASCII each byte is a character, so no locale knows a letter beyond ASCII. */
+  public static boolean hasOnlyAsciiLetters(String encoding) {
+    return encoding.equals("SQL_ASCII");
+  }
+
   public static boolean isSupportedCollation(@Nullable String collation) {
     return collation == null || BYTE_ORDER_COLLATION.matcher(collation).matches();
   }

@@ -219,7 +219,8 @@ final class DefinitionSelector {
         || !containsPattern(user, namePattern)) {
       return false;
     }
-    if (containsPattern(user, "'\"?" + Pattern.quote(getSchema(sequence)) + "\"?\\." + namePattern)) {
+    if (containsPattern(
+        user, "'\"?" + Pattern.quote(getSchema(sequence)) + "\"?\\." + namePattern)) {
       return true;
     }
     List<Definition> candidates =

@@ -14,10 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/**
- * Refuses the values of a dump that an existing table would round. A table that the dump creates
- * has the types of its values.
- */
+/** Refuses the values of a dump that a table would round or truncate. */
 final class DumpValueChecker {
   private static final Pattern NAME = Pattern.compile(DumpSyntax.NAME);
 

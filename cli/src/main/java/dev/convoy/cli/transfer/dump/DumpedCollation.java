@@ -54,7 +54,7 @@ final class DumpedCollation {
 
   /**
    * Returns the statement or expression {@code sql} with the COLLATE clauses that keep its meaning.
-   * Raises 0A000 if they are unknown.
+   * Raises an error if it names a collation that is not supported.
    */
   String addClauses(String sql) {
     return keepsUnicode() ? rewriter.rewriteDefinition(sql) : sql;
@@ -75,7 +75,9 @@ final class DumpedCollation {
             option.group("name") + (option.group("option").equals("ICU_LOCALE") ? "-x-icu" : "");
         locales.add(locale);
         isUnicode |=
-            TypeMapping.isUnicodeCollation(locale) && !option.group("option").equals("LC_COLLATE");
+            TypeMapping.isUnicodeCollation(locale)
+                && !option.group("option").equals("LC_COLLATE")
+                && encodings.stream().noneMatch(TypeMapping::hasOnlyAsciiLetters);
       }
     }
   }

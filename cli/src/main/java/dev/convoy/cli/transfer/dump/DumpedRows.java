@@ -137,9 +137,10 @@ record DumpedRows(
     long rowCount = 0;
     for (Section section : sections) {
       String copyClause = section.copyClause();
-      if (copyClause != null && !existingColumns.isEmpty()) {
+      List<TableColumn> checkedColumns = listCheckedColumns(definitions.get(section.dumpedTable()));
+      if (copyClause != null && !checkedColumns.isEmpty()) {
         try (InputStream input = openSection(section)) {
-          new DumpValueChecker(existingColumns, copyClause, valueOptions).checkCopyRows(input);
+          new DumpValueChecker(checkedColumns, copyClause, valueOptions).checkCopyRows(input);
         }
       }
       try (InputStream input = progress.trackInput(openSection(section))) {
@@ -155,6 +156,26 @@ record DumpedRows(
       }
     }
     return rowCount;
+  }
+
+  /**
+   * Returns no column if no value needs a check. In a table that the dump creates, only a name can
+   * exceed its type, because it may have had fewer bytes in the source's encoding.
+   */
+  private List<TableColumn> listCheckedColumns(@Nullable DumpedTable definition) {
+    if (!existingColumns.isEmpty() || definition == null) {
+      return existingColumns;
+    }
+    List<TableColumn> columns =
+        definition.listStoredColumns().stream()
+            .map(
+                column -> {
+                  String type = column.type().replace("\"", "");
+                  return new TableColumn(
+                      column.name(), type.matches("name(\\[])?") ? type : "text");
+                })
+            .toList();
+    return columns.stream().allMatch(column -> column.type().equals("text")) ? List.of() : columns;
   }
 
   private InputStream openSection(Section section) throws IOException {
@@ -187,6 +208,7 @@ record DumpedRows(
       DumpScanner scanner)
       throws IOException, SQLException {
     String quotedTarget = staging == null ? TableLabel.qualifyName(table) : staging.getQuotedName();
+    List<TableColumn> checkedColumns = listCheckedColumns(definition);
     Map<String, DumpValueChecker> checkers = new HashMap<>();
     for (var statement = scanner.readStatement();
         statement != null;
@@ -209,10 +231,10 @@ record DumpedRows(
                 : columnList;
         rows = definition.convertRows(rows);
       }
-      if (!existingColumns.isEmpty()) {
+      if (!checkedColumns.isEmpty()) {
         checkers
             .computeIfAbsent(
-                columnList, names -> new DumpValueChecker(existingColumns, names, valueOptions))
+                columnList, names -> new DumpValueChecker(checkedColumns, names, valueOptions))
             .checkInsertRows(rows);
       }
       String prefix =
