@@ -12,5 +12,6 @@ That replica passes the gate like any erased voter, and is deleted once a leader
 Opening one for every request was rejected: voters that have left would return for a stale log, and could form a quorum beside a group that was reduced after a loss.
 
 **Test.** `MovedGroupRecoveryTest.electsALeaderWithTheErasedVoterOfACancelledMove` and `RecoverySimulationTest.recoversWithTheErasedVoterOfACancelledMove`, both seen failing first.
+The former assigns the replacement of the abandoned node itself: the planner chose the stopped receiver in 2 of 10 runs, before it had missed its heartbeats.
 
 **Cost.** One round of polls for each such request. Not measured. The group still waits while a member is down and not abandoned.

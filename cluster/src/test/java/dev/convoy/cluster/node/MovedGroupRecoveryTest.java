@@ -97,29 +97,35 @@ final class MovedGroupRecoveryTest {
   void electsALeaderWithTheErasedVoterOfACancelledMove() throws IOException {
     try (TestCluster cluster = startShardWithReceiver()) {
       Accounts accounts = Accounts.create(cluster, "accounts");
-      ReplicaSet original = ReplicaSet.createStable(List.of(FORGETFUL_ID, LAGGING_ID, SOURCE_ID));
+      cluster.start(6);
+      cluster.waitUntilUp();
       cluster.moveGroup(0, List.of(FORGETFUL_ID, LAGGING_ID, RECEIVER_ID));
+      // From here on, every commit needs node 3, so the last survivor misses no entry.
+      cluster.stop(RECEIVER_ID);
       accounts.commitInsert(GATEWAY_ID, 0, 10);
-      cluster.stop(FORGETFUL_ID, RECEIVER_ID);
+      cluster.stop(FORGETFUL_ID);
       cluster.eraseDisk(RECEIVER_ID);
+      // Cancels the move and assigns the replacement of node 2 in one step. The planner could
+      // choose the receiver, which counts as up until it has missed its heartbeats.
+      ReplicaSet repairing =
+          new ReplicaSet(
+              List.of(FORGETFUL_ID, LAGGING_ID, SOURCE_ID), List.of(6, LAGGING_ID, SOURCE_ID));
       MetadataClient metadata = cluster.createMetadataClient();
       TestCluster.waitUntil(
           "the move is cancelled",
           () -> {
             Topology topology =
                 metadata.read(new MetadataUpdate.Request(0, 0, 0)).join().topology();
-            boolean isCancelled = !topology.getGroup(0).listHostIds().contains(RECEIVER_ID);
+            boolean isCancelled = topology.getGroup(0).equals(repairing);
             if (!isCancelled) {
               metadata
                   .execute(
                       new MetadataCommand.ReplaceTopology(
-                          topology.version(), topology.withGroup(0, original)))
+                          topology.version(), topology.withGroup(0, repairing)))
                   .join();
             }
             return isCancelled;
           });
-      // The replacement of the abandoned node must not go to the receiver.
-      cluster.start(6);
       cluster.getNode(GATEWAY_ID).abandonNode(FORGETFUL_ID);
       TestCluster.waitUntil(
           "node 6 receives the shard",
