@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies this node's shards that no map names to recovered tables. An accepted loss leaves such
- * shards: those of a retired or target map, of lost metadata entries, of an earlier map on a node
- * that had missed the resharding, and of a history that a restore has discarded.
+ * shards: those of a retired or target map, of lost metadata entries, and of an earlier map on a
+ * node that had missed the resharding.
  */
 public final class ReplacedShardRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(ReplacedShardRecovery.class);

@@ -161,23 +161,6 @@ final class PollResult {
             id -> matches(id, status -> status.phase() != ReplicaStatus.Phase.ABSENT));
   }
 
-  /**
-   * Returns whether the local log has an entry that no leader of the running replicas can have
-   * written: it is from a term that a quorum of them has not reached, or after the end of the log
-   * of its term's leader.
-   */
-  boolean isAheadOfRunningGroup(LogPosition localEnd) {
-    return voters.hasQuorum(
-            id -> matches(id, status -> status.isRunning() && status.term() < localEnd.term()))
-        || statuses.values().stream()
-            .anyMatch(
-                status ->
-                    status.isLeader()
-                        && status.term() == localEnd.term()
-                        && status.lastPosition().term() == localEnd.term()
-                        && status.lastPosition().index() < localEnd.index());
-  }
-
   /** Returns whether all of {@code nodeIds} have answered, and are a quorum with this node. */
   boolean isAnsweringQuorum(List<Integer> nodeIds) {
     return statuses.keySet().containsAll(nodeIds)

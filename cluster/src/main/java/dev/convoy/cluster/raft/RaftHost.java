@@ -38,9 +38,6 @@ public final class RaftHost implements AutoCloseable {
   private static final String SHARD_PREFIX = "shard-";
   private static final String METADATA_NAME = "metadata";
 
-  /** Added to the id of a shard, it gives an id that no shard map has. */
-  private static final int FOREIGN_GROUP_ID_OFFSET = 1_000_000_000;
-
   private static final int DISK_THREAD_COUNT = 16;
 
   /** Bounds the entries that a restart replays. */
@@ -264,18 +261,6 @@ public final class RaftHost implements AutoCloseable {
     Files.move(getGroupDirectory(groupId), archive, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(directory);
     return archive;
-  }
-
-  /**
-   * Moves the files of a shard, whose log is closed, to the returned directory. They then count as
-   * a stored shard that no map names.
-   */
-  Path setReplicaAside(int groupId) throws IOException {
-    sharedLog.checkpointClosedLog(groupId);
-    Path target = getGroupDirectory(FOREIGN_GROUP_ID_OFFSET + groupId);
-    Files.move(getGroupDirectory(groupId), target, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncPath(directory);
-    return target;
   }
 
   /** Deletes the files of a closed replica. Call after {@link #saveSuccessors}. */

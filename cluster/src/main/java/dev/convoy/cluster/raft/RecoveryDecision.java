@@ -43,12 +43,6 @@ public sealed interface RecoveryDecision {
     }
   }
 
-  /**
-   * The log of the shard belongs to another history than that of its running peers, and would
-   * replace their commits. The replica must set its files aside, and start again without them.
-   */
-  record ForeignLog() implements RecoveryDecision {}
-
   /** What a wait says about the group. */
   @Tag("Severity")
   enum Severity {

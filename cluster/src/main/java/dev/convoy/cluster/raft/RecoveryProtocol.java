@@ -24,8 +24,6 @@ public final class RecoveryProtocol {
   /** How long to wait for a missing member before a fence or barrier, which cost an election. */
   public static final Duration GRACE_PERIOD = Duration.ofSeconds(3);
 
-  private static final int METADATA_GROUP_ID = -1;
-
   private final int groupId;
   private final Membership membership;
   private final DiskVerifier verifier;
@@ -110,9 +108,6 @@ public final class RecoveryProtocol {
             isDiskSuspect(result));
       }
     }
-    if (mayHaveForeignLog() && result.isAheadOfRunningGroup(local.lastPosition())) {
-      return new RecoveryDecision.ForeignLog();
-    }
     if (lacksEntries(result, floor)) {
       return decideAfterLoss(local, result, floor, elapsed);
     }
@@ -138,11 +133,6 @@ public final class RecoveryProtocol {
 
   private PollResult pollGroup(ReplicaStatus local) {
     return new PollResult(membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
-  }
-
-  /** A node of another history opens its shards only after an accepted loss of metadata. */
-  boolean mayHaveForeignLog() {
-    return !isMetadataGroup() && membership.readFloor(METADATA_GROUP_ID).acceptedEra() > 0;
   }
 
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */

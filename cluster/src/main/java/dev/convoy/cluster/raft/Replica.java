@@ -93,9 +93,6 @@ public final class Replica<S extends ReplicatedState> {
     }
   }
 
-  /** Ends a session whose log is a {@link RecoveryDecision.ForeignLog foreign} one. */
-  private static final class ForeignLogException extends RuntimeException {}
-
   Replica(RaftHost host, int groupId, Path directory, ReplicatedState.Factory<S> factory) {
     this.host = host;
     this.groupId = groupId;
@@ -387,20 +384,12 @@ public final class Replica<S extends ReplicatedState> {
       if (start != null) {
         runUntilFailure(options, getSession(), start);
       }
-      return;
-    } catch (ForeignLogException _) {
-      intactState = null;
     } finally {
       session = null;
       lastWait = null;
       exporter.releaseSnapshots(_ -> true);
       disk.getLog().close();
     }
-    Path target = callBlocking(() -> host.setReplicaAside(groupId));
-    LOG.warn(
-        "Moved the replica of {} to {}, because it belongs to another history than its running peers. Its rows will be copied to recovered tables",
-        RaftHost.getGroupName(groupId),
-        target);
   }
 
   /** The supervisor is a virtual thread, whose carrier must not wait for the disk. */
@@ -496,9 +485,6 @@ public final class Replica<S extends ReplicatedState> {
         if (!Objects.equals(local.missingCommit(), getStatus().missingCommit())) {
           throw Futures.createUnavailable("the sync record was found during the poll");
         }
-        if (recovery.mayHaveForeignLog() && differsFromLeader(start.replies())) {
-          throw new ForeignLogException();
-        }
         if (recorder != null && diskState == DiskState.INTACT) {
           // The disk must stay intact if the process is killed while it replaces entries.
           recorder.startRecording();
@@ -531,14 +517,6 @@ public final class Replica<S extends ReplicatedState> {
     return null;
   }
 
-  private boolean differsFromLeader(Map<Integer, ReplicaStatus> replies) {
-    RaftLog log = getSession().disk().getLog();
-    return replies.entrySet().stream()
-        .filter(reply -> reply.getValue().isLeader())
-        .anyMatch(
-            reply -> new LogComparison(host, groupId, log, reply.getKey()).hasDifferentEntry());
-  }
-
   private RecoveryDecision.Start requireStart(RecoveryDecision decision) {
     return switch (decision) {
       case RecoveryDecision.Start start -> {
@@ -549,7 +527,6 @@ public final class Replica<S extends ReplicatedState> {
         lastWait = wait;
         throw Futures.createUnavailable(wait.reason());
       }
-      case RecoveryDecision.ForeignLog _ -> throw new ForeignLogException();
     };
   }
 

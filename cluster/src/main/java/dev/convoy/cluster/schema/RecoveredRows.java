@@ -24,8 +24,7 @@ public record RecoveredRows(
     UNKNOWN_TABLE("committed to a dropped, truncated, rewritten or forgotten table"),
     DAMAGED_TABLE("the contents of the damaged table"),
     DIVERGED_COPY("absent from the copy from which the replicated table was restored"),
-    REPLACED_SHARD(
-        "from before a resharding or a restore that their node has missed, and possibly outdated");
+    REPLACED_SHARD("from before a resharding that their node has missed, and possibly outdated");
 
     final String description;
 

@@ -11,10 +11,8 @@ import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,23 +31,6 @@ final class KnownDiskIssueTest {
       assertThat(rows).hasSize(ROW_COUNT);
 
       KnownIssues.expectFailure("N1", () -> assertThat(rows).hasSize(2 * ROW_COUNT));
-    }
-  }
-
-  /** No running replica shows that the log of node 3 belongs to another history. */
-  @Test
-  void replacesLaterRowsByThoseOfDiscardedDiskAfterRestartOfAllNodes() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
-      Accounts accounts =
-          RestoredClusterTest.returnDiscardedDisk(cluster, directory.resolve("discarded"));
-      cluster.stop(1, 2);
-      cluster.start(1, 2, 3);
-      cluster.acceptDataLoss(1);
-      Set<Long> keys = new HashSet<>();
-      LossResult.awaitRecovery(cluster).keysBySourceName().values().forEach(keys::addAll);
-      keys.addAll(accounts.read(1).keySet());
-
-      KnownIssues.expectFailure("salvage-1", () -> assertThat(keys).contains(10L, 11L, 20L, 21L));
     }
   }
 

@@ -5,18 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.metadata.MetadataClient;
-import dev.convoy.cluster.metadata.MetadataCommand;
-import dev.convoy.cluster.metadata.MetadataReply;
-import dev.convoy.cluster.raft.ForeignEntries;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -113,114 +107,6 @@ final class RestoredClusterTest {
       cluster.stop(1);
       assertThat(accounts.read(3)).containsOnlyKeys(1L);
     }
-  }
-
-  @Test
-  void keepsTheRowsOfBothHistoriesWhenADiscardedDiskReturns(@TempDir Path directory)
-      throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
-      Accounts accounts = returnDiscardedDisk(cluster, directory.resolve("discarded"));
-      cluster.start(3);
-      cluster.acceptDataLoss(1);
-
-      TestCluster.waitUntil(
-          "the rows of node 3 are recovered or served",
-          () ->
-              !LossResult.awaitRecovery(cluster).recoveredTables().isEmpty()
-                  || accounts.read(1).containsKey(10L));
-      for (int nodeId = 1; nodeId <= 3; nodeId++) {
-        assertThat(accounts.read(nodeId)).containsOnlyKeys(0L, 20L, 21L);
-      }
-      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
-          .containsExactly(Map.entry("accounts", List.of(0L, 10L, 11L)));
-      cluster.stop(2);
-      accounts.commitInsert(3, 30, 31);
-      assertThat(accounts.read(3)).containsOnlyKeys(0L, 20L, 21L, 30L);
-    }
-  }
-
-  /** With added entries, the log of node 3 ends at a position that the leader lacks. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 50})
-  void setsAsideALogWithOtherEntriesInTheSameTerm(int addedCount, @TempDir Path directory)
-      throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
-      Accounts accounts = Accounts.create(cluster, "accounts");
-      accounts.commitInsert(1, 0, 1);
-      backUpNodes(cluster, 1, 2, 3);
-      accounts.commitInsert(1, 10, 11);
-      restoreNodes(cluster, 1, 2, 3);
-      // No snapshot may replace the entries that differ.
-      cluster.setMaxLogBytes(64 << 20);
-      cluster.start(1, 2, 3);
-      cluster.acceptDataLoss(1);
-      LossResult.awaitRecovery(cluster);
-      long sharedIndex = cluster.getReplica(3, 0).getLastPosition().index();
-      waitUntilResolved(cluster, accounts.commitInsert(1, 1, 2));
-      cluster.stop(3);
-      if (addedCount > 0) {
-        cluster.stop(1, 2);
-        cluster.start(1, 2);
-        TestCluster.waitUntil(
-            "a majority serves", () -> catchThrowable(() -> accounts.read(1)) == null);
-      }
-      accounts.commitInsert(1, 2, 3);
-      ForeignEntries.replaceEntries(
-          cluster.getDirectory(3).resolve("replicas/shard-0/log"), sharedIndex, addedCount);
-      cluster.start(3);
-      cluster.waitUntilUp();
-
-      TestCluster.waitUntil(
-          "the rows of node 3 are recovered",
-          () -> LossResult.awaitRecovery(cluster).keysBySourceName().containsKey("accounts"));
-      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName().get("accounts"))
-          .containsExactly(0L);
-      assertThat(accounts.read(3)).containsOnlyKeys(0L, 1L, 2L);
-    }
-  }
-
-  /**
-   * Restores all nodes unnoticed to a backup with row 0, which discards the rows 10 and 11, and
-   * commits the rows 20 and 21. Leaves node 3 stopped on its disk from before the restore, whose
-   * shard is in a later era.
-   */
-  static Accounts returnDiscardedDisk(TestCluster cluster, Path discardedDisk) throws IOException {
-    Accounts accounts = Accounts.create(cluster, "accounts");
-    accounts.commitInsert(1, 0, 1);
-    backUpNodes(cluster, 1, 2, 3);
-    MetadataClient metadata = cluster.createMetadataClient();
-    for (int count = 0; count < 20; count++) {
-      metadata
-          .execute(
-              new MetadataCommand.AllocateEra(),
-              MetadataReply.AllocatedId.class,
-              MetadataClient.TIMEOUT)
-          .join();
-    }
-    cluster.stop(1, 2, 3);
-    cluster.start(1, 2, 3);
-    cluster.waitUntilUp();
-    waitUntilResolved(cluster, accounts.commitInsert(3, 10, 12));
-    cluster.stop(3);
-    FileUtils.copyDirectory(cluster.getDirectory(3).toFile(), discardedDisk.toFile());
-    cluster.restoreDisk(3);
-    restoreNodes(cluster, 1, 2);
-    cluster.clearSharedMemory(1, 2, 3);
-    cluster.start(1, 2, 3);
-    cluster.waitUntilUp();
-    waitUntilResolved(cluster, accounts.commitInsert(1, 20, 22));
-    cluster.stop(3);
-    cluster.eraseDisk(3);
-    Files.move(discardedDisk, cluster.getDirectory(3));
-    return accounts;
-  }
-
-  private static void waitUntilResolved(TestCluster cluster, long version) {
-    TestCluster.waitUntil(
-        "all replicas have resolved version " + version,
-        () ->
-            IntStream.of(1, 2, 3)
-                .allMatch(nodeId -> cluster.getStore(nodeId, 0).getResolvedVersion() >= version));
   }
 
   @Test
@@ -352,7 +238,7 @@ final class RestoredClusterTest {
     return accounts;
   }
 
-  private static void backUpNodes(TestCluster cluster, int... nodeIds) throws IOException {
+  static void backUpNodes(TestCluster cluster, int... nodeIds) throws IOException {
     cluster.stop(nodeIds);
     for (int nodeId : nodeIds) {
       cluster.backUpDisk(nodeId);
@@ -361,7 +247,7 @@ final class RestoredClusterTest {
     cluster.waitUntilUp();
   }
 
-  private static void restoreNodes(TestCluster cluster, int... nodeIds) throws IOException {
+  static void restoreNodes(TestCluster cluster, int... nodeIds) throws IOException {
     cluster.stop(nodeIds);
     for (int nodeId : nodeIds) {
       cluster.restoreDisk(nodeId);

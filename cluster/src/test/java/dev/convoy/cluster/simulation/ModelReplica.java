@@ -103,9 +103,6 @@ final class ModelReplica {
     } else if (decision instanceof RecoveryDecision.Start start) {
       decision = null;
       catchUp(start);
-    } else if (decision instanceof RecoveryDecision.ForeignLog) {
-      process.disk.logs.remove(groupId);
-      process.restartReplica(groupId);
     } else if (!isDeciding) {
       isDeciding = true;
       try {
