@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Damage that leaves one copy of a file, or none. */
 final class DamagedDiskTest {
   private static final String SNAPSHOT_FILES = "replicas/shard-0/snapshot/snapshot_[0-9]+/";
-  private static final int ROW_COUNT = 20_000;
+  static final int ROW_COUNT = 20_000;
 
   @TempDir Path directory;
 

@@ -8,6 +8,7 @@ import dev.convoy.cluster.ReshardStatus;
 import dev.convoy.cluster.Resharding;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.node.FileCorruptionTest.Damage;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -203,15 +204,7 @@ final class ReshardingTest {
             () -> cluster.getStore(4, 0).getResolvedVersion() >= version);
         cluster.stop(4);
       }
-      reshard(cluster, 2);
-      waitUntilOnlyGroups(cluster, 2, List.of(1, 2));
-      cluster.stop(2, 3);
-      cluster.start(4);
-      var _ = cluster.getNode(1).abandonNode(2);
-      var _ = cluster.getNode(1).abandonNode(3);
-      TestCluster.waitUntil(
-          "both replicas have found the loss", () -> cluster.countLostReplicas(4) == 2);
-      cluster.acceptDataLoss(1);
+      reshardAndLoseNewShards(cluster);
       assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
           .isEqualTo(
               Map.of(
@@ -222,6 +215,37 @@ final class ReshardingTest {
       waitUntilOnlyGroups(cluster, 4, List.of(1, 2));
       assertThat(cluster.getDirectory(4).resolve("replicas/shard-0.recovered")).isDirectory();
     }
+  }
+
+  @Test
+  void recoversTheOtherTablesOfOldShardWithMissingSegment() {
+    try (TestCluster cluster =
+        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      Accounts.create(cluster, "damaged").commitInsert(1, 0, DamagedDiskTest.ROW_COUNT);
+      Accounts.create(cluster, "intact").commitInsert(1, 0, 10);
+      var _ = Accounts.create(cluster, "filler").insertUntilLogsAreTruncated(4, 0);
+      cluster.stop(4);
+      assertThat(cluster.listFiles(4, "replicas/shard-0/snapshot/snapshot_.*/0[.]segment"))
+          .isNotEmpty()
+          .allSatisfy(Damage.DELETION::applyTo);
+      reshardAndLoseNewShards(cluster);
+
+      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
+          .containsEntry("intact", LongStream.range(0, 10).boxed().toList());
+    }
+  }
+
+  /** Node 4 is stopped, and then becomes the only data node. */
+  private static void reshardAndLoseNewShards(TestCluster cluster) {
+    reshard(cluster, 2);
+    waitUntilOnlyGroups(cluster, 2, List.of(1, 2));
+    cluster.stop(2, 3);
+    cluster.start(4);
+    var _ = cluster.getNode(1).abandonNode(2);
+    var _ = cluster.getNode(1).abandonNode(3);
+    TestCluster.waitUntil(
+        "both replicas have found the loss", () -> cluster.countLostReplicas(4) == 2);
+    cluster.acceptDataLoss(1);
   }
 
   /** Returns an index whose build takes minutes, and delays the switch. */
