@@ -7,9 +7,9 @@ Found by independent test, transit-2. A regression of the fix of archive-1.
 **Cause.** The clause on the operand reached the result. `C.utf8` overrides `C` in the cluster, whereas PostgreSQL's default yields to it.
 
 **Fix.** `CollationDeriver` distinguishes text that has `C` in the cluster. The result of an operation on only such text is cast back to `C`, as it was before that fix.
+Such an import no longer sets `convoy.keep_argument_collation`, so the result of a standard body has the collation of its arguments. Before `finalize-upgrade`, a mapped parameter has `C` in that result.
 
 **Open**, under archive-1. A user's `upper` of such a result alone knows only ASCII letters again. The clause on the argument of an imported function still reaches the result, whose collation may also come from the body.
-So does the clause on a parameter of a standard body: the import sets `convoy.keep_argument_collation`, under which a result cast to `C` loses the collation of the arguments (tried and undone).
 
 **Test.** `DumpedCollationTest.keepsAddedClausesOutOfResults`, seen to fail first. `derivesTheCollationsOfOwnStatements` expects the open failures.
 

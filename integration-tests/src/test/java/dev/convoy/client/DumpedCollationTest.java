@@ -191,11 +191,13 @@ final class DumpedCollationTest {
         """
         CREATE VIEW codes AS SELECT coalesce(code, lower('N/A')) AS a, lower(details ->> 'key') || code AS b,
           name || upper('x') AS c, lower(name) AS d, (regexp_match(size::text, '.'))[1] || code AS e FROM towns;
+        CREATE FUNCTION fold_standard(value text) RETURNS text RETURN lower(value);
         CREATE FUNCTION get_prefix() RETURNS text LANGUAGE sql AS $$SELECT upper('id-')$$;""");
     importDatabase("--format=plain").getCheckedOutput();
     assertSameResults(
         List.of(
             "SELECT upper(a), upper(b), upper(c), upper(d), upper(e) FROM codes",
+            "SELECT upper(fold_standard(code)), upper(fold_standard(name)), fold_standard('Ä') FROM towns",
             "SELECT upper(get_prefix() || code), upper(get_prefix() || name) FROM towns"));
   }
 
@@ -204,19 +206,12 @@ final class DumpedCollationTest {
     postgres.execute(
         """
         CREATE VIEW labels AS SELECT lower(details ->> 'key') AS a, name || code AS b, fold('x') || code AS c FROM towns;
-        CREATE FUNCTION fold_standard(value text) RETURNS text RETURN lower(value);
         CREATE VIEW letters AS SELECT 1 AS id, 'ä' AS letter;
         CREATE FUNCTION get_letter() RETURNS text LANGUAGE sql
           AS 'SELECT upper(letter) FROM (SELECT * FROM unicode.towns JOIN unicode.letters USING (id)) s';""");
     importDatabase("--format=plain").getCheckedOutput();
-    for (String value :
-        List.of(
-            "fold('ä')",
-            "upper(a)",
-            "upper(b)",
-            "upper(c)",
-            "upper(fold_standard(code))",
-            "get_letter()")) {
+    for (String value : List.of("fold('ä')", "upper(a)", "upper(b)", "upper(c)", "get_letter()")) {
+
       String sql = "SELECT " + value + " FROM labels, towns";
       String actual = convoy.queryValue(sql);
       String expected = postgres.queryValue(sql);

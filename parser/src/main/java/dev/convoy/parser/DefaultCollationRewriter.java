@@ -91,7 +91,7 @@ public final class DefaultCollationRewriter {
       case AlterDomainContext domain ->
           RelationCollations.createUniform(definitions.getBaseCollation(domain.qualifiedName()));
       case CreateFunctionContext function ->
-          CollationDeriver.listParameters(listInputs(function), definitions::getTypeCollation);
+          CollationDeriver.listParameters(listInputs(function), definitions::getValueCollation);
       default -> RelationCollations.createUniform(NONE);
     };
   }

@@ -170,7 +170,7 @@ public final class DumpImporter {
     }
     parentByPartition.values().forEach(views::addPartitionedTable);
     Sets.union(parentByPartition.keySet(), foreignTables).forEach(views::addTableWithoutCopy);
-    if (!collation.isKept()) {
+    if (!collation.isKept() && !collation.keepsUnicode()) {
       // The definitions have used the default collation of the source, which may know all letters.
       client.keepArgumentCollation();
     }
