@@ -121,6 +121,9 @@ final class BindingContext {
   /** The sequences that the statement creates for its columns. */
   final Set<QualifiedName> newSequenceNames = new HashSet<>();
 
+  /** The results of the subqueries that {@link PlanBuilder#prepareResults} has ordered. */
+  final Set<Column> orderedSubqueryResults = new HashSet<>();
+
   /** How many calls with a side effect have been bound. */
   int sideEffectCount;
 
@@ -400,5 +403,10 @@ final class BindingContext {
   /** Gives an untyped literal the type text. */
   Expression resolveUnknown(Expression value) {
     return value.type().kind() == TypeKind.UNKNOWN ? coerce(value, SqlType.TEXT) : value;
+  }
+
+  /** Returns whether the query that is being bound is inside no other query. */
+  boolean isOutermostQuery() {
+    return queryDepth == 1;
   }
 }

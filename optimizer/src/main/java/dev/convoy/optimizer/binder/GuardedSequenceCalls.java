@@ -24,7 +24,6 @@ import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -37,12 +36,6 @@ import java.util.function.Predicate;
 final class GuardedSequenceCalls {
   private final BindingContext context;
 
-  /** The columns that the conditions above the current node read. */
-  private final Set<Column> conditionColumns = new HashSet<>();
-
-  /** The columns of the {@linkplain SideEffects#isReadFilter read filters} above it. */
-  private final Set<Column> forcedColumns = new HashSet<>();
-
   private GuardedSequenceCalls(BindingContext context) {
     this.context = context;
   }
@@ -54,10 +47,6 @@ final class GuardedSequenceCalls {
   }
 
   private PlanNode rewriteNode(PlanNode node) {
-    if (node instanceof Filter filter) {
-      Expressions.collectColumns(
-          filter.predicate(), SideEffects.isReadFilter(filter) ? forcedColumns : conditionColumns);
-    }
     PlanNode rewritten = node.withInputs(node.getInputs().stream().map(this::rewriteNode).toList());
     if (!(rewritten instanceof Apply apply) || !isSubquery(apply)) {
       return rewritten;
@@ -70,36 +59,33 @@ final class GuardedSequenceCalls {
           ? apply.withInputs(List.of(apply.left(), addRowGuard(apply.right(), apply.guard())))
           : apply;
     }
-    if (followsCalls(original)) {
+    boolean isOrdered = isOrdered(context, original);
+    if (isOrdered && followsCalls(original)) {
       return guardUncorrelated(apply, call -> SequenceOrder.findCall(call) != null);
     }
     boolean mayBeUnread = hasGuard || !hasRow(original.left());
-    return mayBeUnread
-            && (SequencePipeline.setsSequence(apply.right()) || canGuardNextval(original))
-        ? guardUncorrelated(apply, SequencePipeline::isChange)
-        : apply;
-  }
-
-  /** Returns whether the subquery depends on a sequence call for the only left row. */
-  private boolean followsCalls(Apply apply) {
-    return (apply.mark() == null || forcedColumns.contains(apply.mark().output()))
-        && SequenceOrder.usesSequence(apply.right())
-        && (containsNode(apply.left(), SpoolScan.class)
-            || (SequenceOrder.usesSequence(apply.left()) && SequenceOrder.changesSequence(apply)))
-        && isSingleEvaluation(context, apply.left());
+    // The guard evaluates all left rows, without the conditions and limits above the Apply. For
+    // nextval in any other subquery, a skipped value is preferred to that.
+    boolean needsGuard =
+        isOrdered
+            ? SequenceOrder.changesSequence(apply.right())
+            : SequencePipeline.setsSequence(apply.right());
+    return mayBeUnread && needsGuard ? guardUncorrelated(apply, SequencePipeline::isChange) : apply;
   }
 
   /**
-   * A skipped value is preferred to losing the order of the left rows, or the lookup for a
-   * condition. Whether PostgreSQL evaluates a condition's subquery depends on its plan too.
+   * Returns whether {@link PlanBuilder#prepareResults} has put {@code apply} in its row's order.
    */
-  private boolean canGuardNextval(Apply apply) {
-    List<Column> results = getResults(apply);
-    return SequenceOrder.changesSequence(apply.right())
-        && !isRepeated(context, new Filter(apply.left(), apply.guard()))
-        && (isSingleEvaluation(context, apply.left())
-            || (!SetvalPositions.containsOrder(apply.left())
-                && Collections.disjoint(results, conditionColumns)));
+  static boolean isOrdered(BindingContext context, Apply apply) {
+    return isSubquery(apply)
+        && !Collections.disjoint(getResults(apply), context.orderedSubqueryResults);
+  }
+
+  /** Returns whether the subquery depends on a sequence call for the only left row. */
+  private static boolean followsCalls(Apply apply) {
+    return SequenceOrder.usesSequence(apply.right())
+        && (containsNode(apply.left(), SpoolScan.class)
+            || (SequenceOrder.usesSequence(apply.left()) && SequenceOrder.changesSequence(apply)));
   }
 
   /** The subquery still runs once, and makes its calls only if some left row passes the guard. */
@@ -177,11 +163,9 @@ final class GuardedSequenceCalls {
 
   /** Returns whether {@code node} has at most one row, for all outer rows and iterations. */
   static boolean isSingleEvaluation(BindingContext context, PlanNode node) {
-    return context.properties.isUnique(node, Set.of()) && !isRepeated(context, node);
-  }
-
-  private static boolean isRepeated(BindingContext context, PlanNode node) {
-    return context.properties.isCorrelated(node) || containsNode(node, WorkTableScan.class);
+    return context.properties.isUnique(node, Set.of())
+        && !context.properties.isCorrelated(node)
+        && !containsNode(node, WorkTableScan.class);
   }
 
   static boolean containsNode(PlanNode node, Class<? extends PlanNode> nodeClass) {

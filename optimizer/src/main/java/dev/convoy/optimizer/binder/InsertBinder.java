@@ -18,6 +18,7 @@ import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the rows that INSERT proposes. */
@@ -138,18 +139,17 @@ final class InsertBinder {
         values.rows().stream().map(terms -> bindValueRow(terms, ordinals)).toList();
     // ON CONFLICT and RETURNING have the same block.
     writes.scope.block().lacksFromClause = false;
-    if (rows.size() == 1
-        && rows.getFirst().stream().anyMatch(context.deferredValues::dependsOnSequence)) {
+    PlanBuilder builder = PlanBuilder.createSingleRow(context);
+    Predicate<Expression> hasOrderedCall =
+        rows.size() == 1 && builder.ordersSubqueries(rows.getFirst())
+            ? context.deferredValues::dependsOnSequence
+            : context.deferredValues::containsSequenceCall;
+    if (rows.size() == 1 && rows.getFirst().stream().anyMatch(hasOrderedCall)) {
       // The values are left unprojected, so that they and the defaults make their calls in the
       // order of the table's columns.
-      PlanBuilder builder = PlanBuilder.createSingleRow(context);
       List<Expression> row =
           rows.getFirst().stream()
-              .map(
-                  value ->
-                      context.deferredValues.dependsOnSequence(value)
-                          ? value
-                          : builder.prepareExpression(value))
+              .map(value -> hasOrderedCall.test(value) ? value : builder.prepareExpression(value))
               .toList();
       return new Relation(
           builder.getPlan(), columns.stream().map(Column::name).toList(), row, List.of());

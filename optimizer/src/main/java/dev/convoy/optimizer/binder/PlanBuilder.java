@@ -21,7 +21,9 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
@@ -186,28 +188,34 @@ final class PlanBuilder {
     return new DomainValues(context).copyDomain(prepare(expression, Constant.TRUE), expression);
   }
 
-  /**
-   * As {@link #prepareExpression}, and keeps the order of the sequence calls in {@code values}. If
-   * the plan has at most one row, that includes the calls of uncorrelated subqueries.
-   */
+  /** As {@link #prepareExpression}, and keeps the order of the sequence calls in {@code values}. */
   List<Expression> prepareExpressions(List<Expression> values) {
-    orderedResults = findOrderedResults(values);
-    List<Expression> prepared = prepareSortedValues(values);
-    orderedResults = Set.of();
-    return prepared;
-  }
-
-  /**
-   * As {@link #prepareExpressions}, except that subqueries run first. PostgreSQL evaluates them
-   * below a sort, and the other calls above it.
-   */
-  List<Expression> prepareSortedValues(List<Expression> values) {
     return computeEarlierCalls(values, Constant.TRUE).stream()
         .map(this::prepareExpression)
         .toList();
   }
 
-  /** Any subquery can fail, so it is ordered too before a setval, which no rollback undoes. */
+  /**
+   * As {@link #prepareExpressions}, for {@code values} that the statement returns or writes. If the
+   * plan has at most one row, simple uncorrelated subqueries keep their order too.
+   */
+  List<Expression> prepareResults(List<Expression> values) {
+    orderedResults = findOrderedResults(values);
+    context.orderedSubqueryResults.addAll(orderedResults);
+    List<Expression> prepared = prepareExpressions(values);
+    orderedResults = Set.of();
+    return prepared;
+  }
+
+  /** Returns whether {@link #prepareResults} would order a subquery of {@code values}. */
+  boolean ordersSubqueries(List<Expression> values) {
+    return !findOrderedResults(values).isEmpty();
+  }
+
+  /**
+   * Returns no column unless all subqueries with sequence calls can be ordered. Any subquery can
+   * fail, so it is ordered too before a setval, which no rollback undoes.
+   */
   private Set<Column> findOrderedResults(List<Expression> values) {
     if (!context.hasSequenceCall) {
       return Set.of();
@@ -215,6 +223,7 @@ final class PlanBuilder {
     DeferredValues deferredValues = context.deferredValues;
     int setvalIndex = findLastIndex(values, Expressions::setsSequence);
     Set<Column> results = new HashSet<>();
+    List<PlanNode> queries = new ArrayList<>(List.of(plan));
     for (int index = 0; index < values.size(); index++) {
       boolean precedesSetval = index < setvalIndex && !Expressions.setsSequence(values.get(index));
       for (Column column : deferredValues.getMissingColumns(values.get(index), columns)) {
@@ -223,14 +232,22 @@ final class PlanBuilder {
           continue;
         }
         boolean usesSequence = SequenceOrder.usesSequence(subplan);
-        if (usesSequence && mark != null && deferredValues.dependsOnSequence(mark.test())) {
-          // PostgreSQL runs the subquery of IN before its left operand.
+        boolean isCorrelated = context.properties.isCorrelated(subplan);
+        // The first reader of a WITH query makes its calls.
+        if ((usesSequence && (mark != null || isCorrelated))
+            || GuardedSequenceCalls.containsNode(subplan, SpoolScan.class)) {
           return Set.of();
         }
-        if ((usesSequence || precedesSetval) && !context.properties.isCorrelated(subplan)) {
+        queries.add(subplan);
+        if ((usesSequence || precedesSetval) && !isCorrelated) {
           results.add(column);
         }
       }
+    }
+    boolean hasSetval =
+        setvalIndex >= 0 || queries.stream().anyMatch(SequencePipeline::setsSequence);
+    if (!queries.stream().allMatch(query -> SequenceOrder.hasSimpleCalls(query, hasSetval))) {
+      return Set.of();
     }
     // A call that reads no outer column would be computed once for all outer rows.
     return !results.isEmpty()

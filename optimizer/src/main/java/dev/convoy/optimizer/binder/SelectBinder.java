@@ -205,10 +205,16 @@ final class SelectBinder {
     addLimit(List.copyOf(order), count, offset, query.withTies());
     // The remaining items are evaluated above the limit, so that their subqueries run only for the
     // rows returned.
+    // PostgreSQL evaluates subqueries below a sort, and the other calls above it.
+    boolean ordersSubqueries =
+        usage == QueryBinder.Usage.PRINTED
+            && context.isOutermostQuery()
+            && query.orderBy().isEmpty()
+            && !skipsRows;
     List<Expression> prepared =
-        query.orderBy().isEmpty() && !skipsRows
-            ? builder.prepareExpressions(values.subList(0, itemCount))
-            : builder.prepareSortedValues(values.subList(0, itemCount));
+        ordersSubqueries
+            ? builder.prepareResults(values.subList(0, itemCount))
+            : builder.prepareExpressions(values.subList(0, itemCount));
     List<Expression> results =
         IntStream.range(0, itemCount)
             .mapToObj(index -> items.restoreCast(index, prepared.get(index)))

@@ -9,6 +9,7 @@ import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.SequencePipeline;
+import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.function.NodeActions;
@@ -151,6 +152,25 @@ final class SequenceOrder {
   static boolean changesSequence(PlanNode node) {
     return containsCall(
         node, expression -> Expressions.containsMatch(expression, SequencePipeline::isChange));
+  }
+
+  /**
+   * Returns whether at most one operator of {@code query} calls sequence functions. If {@code
+   * rejectsNesting}, it must also read no WITH query, and not have both a call and a subquery.
+   */
+  static boolean hasSimpleCalls(PlanNode query, boolean rejectsNesting) {
+    int callerCount = countCallers(query);
+    boolean isNested =
+        GuardedSequenceCalls.containsNode(query, SpoolScan.class)
+            || (callerCount > 0 && GuardedSequenceCalls.containsNode(query, Apply.class));
+    return callerCount <= 1 && !(rejectsNesting && isNested);
+  }
+
+  private static int countCallers(PlanNode node) {
+    boolean hasCall =
+        NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::usesSequence);
+    return (hasCall ? 1 : 0)
+        + node.getInputs().stream().mapToInt(SequenceOrder::countCallers).sum();
   }
 
   private static boolean containsCall(PlanNode node, Predicate<Expression> hasCall) {

@@ -34,7 +34,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,10 +77,6 @@ final class SetvalPositions {
 
   private final Map<Integer, PlanNode> producersBySpoolId = new HashMap<>();
 
-  /** The subqueries that {@link PlanBuilder#prepareExpressions} has put after the earlier calls. */
-  private final Set<PlanNode> orderedSubqueries =
-      Collections.newSetFromMap(new IdentityHashMap<>());
-
   private SetvalPositions(BindingContext context, PlanNode plan) {
     this.context = context;
     isPipeline = SequencePipeline.isPipeline(plan);
@@ -106,22 +101,13 @@ final class SetvalPositions {
           .map(site -> passSite(scan, false, site).nestIn(site.subqueryResults()))
           .toList();
     }
-    if (node instanceof Filter filter
-        && SideEffects.isReadFilter(filter)
-        && filter.input() instanceof Apply apply
-        && GuardedSequenceCalls.isSubquery(apply)
-        && GuardedSequenceCalls.isSingleEvaluation(context, apply.left())
-        && !context.properties.isCorrelated(apply.right())
-        && !GuardedSequenceCalls.containsNode(apply.right(), SpoolScan.class)) {
-      orderedSubqueries.add(apply);
-    }
+    boolean isOrdered =
+        node instanceof Apply apply && GuardedSequenceCalls.isOrdered(context, apply);
     List<CallSite> sites = new ArrayList<>();
     List<PlanNode> inputs = node.getInputs();
     for (int index = 0; index < inputs.size(); index++) {
       List<CallSite> earlierSites =
-          sites.stream()
-              .filter(site -> !orderedSubqueries.contains(node) || !isFinished(site))
-              .toList();
+          sites.stream().filter(site -> !isOrdered || !isFinished(site)).toList();
       for (CallSite site : checkNode(inputs.get(index))) {
         if (site.call().isSetval() && !hasFixedCallCount(node, index == 0, site)) {
           throw SqlException.createUnsupported(
@@ -337,7 +323,7 @@ final class SetvalPositions {
     };
   }
 
-  static boolean containsOrder(PlanNode node) {
+  private static boolean containsOrder(PlanNode node) {
     return node instanceof Sort
         || (node instanceof Limit limit && !limit.order().isEmpty())
         || node.getInputs().stream().anyMatch(SetvalPositions::containsOrder);

@@ -146,7 +146,7 @@ final class WriteBinder {
 
   /** Returns columns of exactly the table's types that hold {@code values}. */
   List<Column> computeRow(PlanBuilder builder, List<Expression> values) {
-    List<Expression> prepared = builder.prepareExpressions(values);
+    List<Expression> prepared = builder.prepareResults(values);
     List<Column> row = new ArrayList<>();
     for (ColumnDescriptor descriptor : table.columns()) {
       Expression value = prepared.get(row.size());
@@ -200,7 +200,7 @@ final class WriteBinder {
                 .toList());
     List<Expression> returned = items.bindValues(true);
     List<Expression> prepared =
-        builder.prepareExpressions(
+        builder.prepareResults(
             returned.stream()
                 .map(
                     value ->
