@@ -11,6 +11,6 @@ Found by independent test, outage-1. The regression is undone, and an older vari
 **What stays open.** If one history has the later metadata term and the other the later term of a shard, they are still mixed. The reverted attempt had prevented that for a discarded shard beside running peers.
 Without it, the tester also saw no node come up after a data-only node had returned with such a disk.
 
-**Test.** `DiscardedDiskTest.servesOneHistoryIfAllOfItsTermsAreLater`, seen failing before the revert. `servesDiscardedShardUnderRestoredCatalogWithLaterTerm` is expected to fail.
+**Test.** `DiscardedDiskTest.servesOneHistoryIfAllOfItsTermsAreLater`, seen failing before the revert. `servesDiscardedShardUnderRestoredCatalogWithLaterTerm` is expected to fail: one run served the wrong row, and in another the nodes did not come up.
 
 **Cost.** salvage-1 is open again beside running peers.

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -47,12 +48,8 @@ final class DiscardedDiskTest {
   void servesOneHistoryIfAllOfItsTermsAreLater() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       returnDiscardedDisk(cluster, History.DISCARDED);
-      LossResult result = LossResult.awaitRecovery(cluster);
-      Accounts table = findTable(cluster);
-      Set<Long> keys = new HashSet<>(table.read(1).keySet());
-      assertThat(keys).containsExactly(KEY_BY_TABLE.get(table.table().name()));
+      Set<Long> keys = acceptLossAndCheckRows(cluster);
 
-      result.keysBySourceName().values().forEach(keys::addAll);
       KnownIssues.expectFailure(
           "salvage-1", () -> assertThat(keys).containsAll(KEY_BY_TABLE.values()));
     }
@@ -62,14 +59,23 @@ final class DiscardedDiskTest {
   void servesDiscardedShardUnderRestoredCatalogWithLaterTerm() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       returnDiscardedDisk(cluster, History.RESTORED);
-      LossResult.awaitRecovery(cluster);
-      Accounts table = findTable(cluster);
-      assertThat(table.table().name()).isEqualTo(RESTORED_TABLE);
-      Set<Long> keys = table.read(1).keySet();
 
+      // The mixed cluster either serves the other table's row or stays unavailable.
       KnownIssues.expectFailure(
-          "outage-1", () -> assertThat(keys).doesNotContain(KEY_BY_TABLE.get(DISCARDED_TABLE)));
+          "outage-1",
+          () -> assertThatCode(() -> acceptLossAndCheckRows(cluster)).doesNotThrowAnyException());
     }
+  }
+
+  /** Returns the keys of the surviving table and of all recovered tables. */
+  private static Set<Long> acceptLossAndCheckRows(TestCluster cluster) {
+    cluster.acceptDataLoss(1);
+    LossResult result = LossResult.awaitRecovery(cluster);
+    Accounts table = findTable(cluster);
+    Set<Long> keys = new HashSet<>(table.read(1).keySet());
+    assertThat(keys).containsExactly(KEY_BY_TABLE.get(table.table().name()));
+    result.keysBySourceName().values().forEach(keys::addAll);
+    return keys;
   }
 
   /** The metadata log of {@code laterHistory} ends in the later term. */
@@ -99,8 +105,6 @@ final class DiscardedDiskTest {
     cluster.eraseDisk(3);
     Files.move(discardedDisk, cluster.getDirectory(3));
     cluster.start(3);
-    cluster.acceptDataLoss(1);
-    cluster.waitUntilUp();
   }
 
   private static void allocateEras(TestCluster cluster, int eraCount) {
