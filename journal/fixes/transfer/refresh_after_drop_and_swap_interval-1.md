@@ -8,7 +8,7 @@ If the local `t` is renamed as that error advises, it receives the rows of the s
 **Cause.** Only the running subscriber renames local tables, and it cannot pass the drop until a refresh has released the dropped table. That refresh needs the name `t` for the new table.
 
 **Fix.** The refresh creates the new table under the temporary name that the subscriber uses for exchanged names. The commit of its copy renames both tables, so names and rows belong to one LSN.
-A released table whose name another published table has taken gets a numeric suffix and keeps its rows. Notices report both names. This replaces the wait of connector-7.
+A released table whose name another published table has taken gets a numeric suffix and keeps its rows. Notices report both names. A running subscription is first waited for, as in connector-7; see mirror-2.
 Renaming the subscribed tables in the refresh was rejected: until the copy, the new names would have the rows of an earlier LSN.
 
 **Test.** `SubscriptionTest.refreshesAfterADropAndASwapOfTables` and `keepsNamesOfSwappedTablesUntilCopyCommits`, which failed first.

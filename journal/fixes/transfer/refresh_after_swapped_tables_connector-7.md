@@ -6,8 +6,9 @@ Found by independent test, connector-7.
 
 **Cause.** The refresh looked the new table up by name before the subscriber had renamed the old one.
 
-**Fix.** The new table has a temporary name until its copy commits; see interval-1. The first fix waited for the subscriber's rename, which a disabled or failed subscription cannot make.
+**Fix.** If a new table has the stored name of a table that is still published, the refresh first waits as `WAIT FOR SUBSCRIPTION` does.
+A disabled or failed subscription cannot catch up, and a refresh with `copy_all` may have no slot; for these, see interval-1.
 
 **Test.** `SubscriptionTest.refreshesDirectlyAfterTheSourceHasSwappedTables`, which failed first.
 
-**Cost.** See interval-1.
+**Cost.** See mirror-2.

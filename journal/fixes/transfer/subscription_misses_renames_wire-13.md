@@ -11,7 +11,7 @@ Found by independent test, wire-13.
 `COPY` prints the latest names, so a rename or drop during a copy showed early, and stayed if it was reverted before that copy ended. `CopiedNames` now collects the OIDs in the copied values, also inside arrays, domains, ranges and composite values. It compares the versions of their catalog rows in the snapshot and after the copy, which starts again if they differ. The check follows the last table with such a column, and other objects do not count, so unrelated DDL repeats nothing. Printing from the snapshot would never restart, but would repeat the output function of each type in SQL; it was not built.
 
 After a new version without a new name, the second read of interval-2 must give the same text. A part of that read counts only if the objects that it names have equal versions before and after it; otherwise it is repeated with half of its pages. The hash is a sum over the rows, so the parts add up.
-A role's row has a version only in `pg_authid`, which `pg_read_all_data` can read, as in the manual's set-up. For any other user, a table that names a role is always read twice.
+A role's row has a version only in `pg_authid`, which `pg_read_all_data` can read, as in the manual's set-up. For any other user, a table that names a role is always read twice, each range directly after its load (mirror-1).
 
 **Still open:** for such a user, a role that has the same other name within both reads, and its own name at each check. No view shows the version or the address of that row, the statistics come late, and the user cannot lock it. Printing the names from the snapshot would need the output function of each enclosing array, record and range in SQL, and `aclexplode` gives no OIDs for an item without privileges; it was rejected by reading.
 

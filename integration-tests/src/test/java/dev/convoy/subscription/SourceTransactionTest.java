@@ -281,6 +281,36 @@ class SourceTransactionTest {
     }
   }
 
+  /** REINDEX stops the copy at the other table, as a long copy would. */
+  @Test
+  void continuesCopyAfterTruncateWithoutAccessToRoleVersions() throws Exception {
+    source.execute(
+        """
+        CREATE USER reader REPLICATION; CREATE TABLE notes AS SELECT 'reader'::regrole AS link;
+        CREATE TABLE barrier (link regrole PRIMARY KEY); INSERT INTO barrier TABLE notes;
+        GRANT SELECT ON notes, barrier TO reader; CREATE PUBLICATION feed FOR TABLE notes, barrier
+        """);
+    convoy.execute(
+        SourceServer.formatCreate("feed", server).replace("user=convoy", "user=reader")
+            + " WITH (text_columns = 'link')");
+    SourceServer.assertSameRows(source, convoy, "feed");
+    try (SqlClient local = new SqlClient(cluster.connect(1));
+        SqlClient barrier = new SqlClient(server.connect())) {
+      pauseCopy(local, "notes");
+      barrier.execute("BEGIN; REINDEX INDEX barrier_pkey");
+      local.execute("COMMIT");
+      SourceServer.waitForState(convoy, "feed", "state = 'copying' AND copied_percent = 50");
+      source.execute("SET lock_timeout = '10s'; TRUNCATE notes");
+      // Only a copy that is not repeated can pass this LSN while the writer is open.
+      String lsn = convoy.queryValue("SELECT applied_lsn FROM convoy.subscriptions");
+      try (SqlClient _ = beginWrite()) {
+        barrier.execute("COMMIT");
+        SourceServer.waitForState(convoy, "feed", "applied_lsn::text <> '" + lsn + "'");
+      }
+    }
+    SourceServer.assertSameRows(source, convoy, "feed", "TABLE notes", "TABLE barrier");
+  }
+
   /** REINDEX stops all four connections before the last partition. */
   @Test
   void repeatsCopyIfPartitionIsRenamed() throws Exception {

@@ -426,8 +426,27 @@ class SubscriptionTest {
           "CREATE TABLE next (id int); INSERT INTO next VALUES (%d); ALTER TABLE t RENAME TO old_%1$d; ALTER TABLE next RENAME TO t"
               .formatted(number));
       alterSubscription("REFRESH PUBLICATION");
+      convoy.execute("CREATE OR REPLACE VIEW report AS TABLE t");
       assertChangeArrives("INSERT INTO t VALUES (9)", "TABLE t", "TABLE old_" + number);
+      assertThat(convoy.queryRows("TABLE report ORDER BY id")).containsExactly("" + number, "9");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ENABLE", "DISABLE"})
+  void refreshesAfterRotationOfTableAndEnum(String action) throws SQLException {
+    String createSql =
+        "CREATE TYPE status AS ENUM ('new', 'done'); CREATE TABLE t AS SELECT 'done'::status AS v";
+    String query = "SELECT pg_typeof(v)::text, enum_range(v)::text FROM ";
+    source.execute(createSql);
+    createSubscription("TABLE t");
+    alterSubscription(action);
+    source.execute("ALTER TABLE t RENAME TO old; ALTER TYPE status RENAME TO status_old;" + createSql);
+    alterSubscription("REFRESH PUBLICATION");
+    alterSubscription("ENABLE");
+    assertChangeArrives("ALTER TYPE status ADD VALUE 'late'", query + "t", query + "old");
+    assertChangeArrives(
+        "ALTER TYPE status_old ADD VALUE 'late' BEFORE 'done'", query + "t", query + "old");
   }
 
   @ParameterizedTest

@@ -65,6 +65,7 @@ final class CopiedNames {
   record ObjectVersion(String name, @Nullable String version) {}
 
   private final SourceConnection latestConnection;
+  private final boolean canReadRoleVersions;
   private final String versionsSql;
   private final Set<Long> referencedOids = ConcurrentHashMap.newKeySet();
 
@@ -72,10 +73,10 @@ final class CopiedNames {
   CopiedNames(SourceConnection latestConnection) {
     this.latestConnection = latestConnection;
     // pg_roles has no xmin.
+    canReadRoleVersions =
+        latestConnection.queryTexts("SELECT has_table_privilege('pg_authid', 'SELECT')").contains("t");
     versionsSql =
-        latestConnection
-                .queryTexts("SELECT has_table_privilege('pg_authid', 'SELECT')")
-                .contains("t")
+        canReadRoleVersions
             ? VERSIONS.formatted("o.xmin", "pg_authid")
             : VERSIONS.formatted("NULL", "pg_roles");
   }
@@ -84,9 +85,17 @@ final class CopiedNames {
     return table.attributes().stream().anyMatch(StreamedNames::isPrintedBy);
   }
 
-  /** Records the OIDs in the result of {@code rowsSql}. Several threads call it. */
-  void addReferences(SourceConnection snapshotConnection, PublishedTable table, String rowsSql) {
-    referencedOids.addAll(readReferences(snapshotConnection, table, rowsSql));
+  /** Records and returns the OIDs in the result of {@code rowsSql}. Several threads call it. */
+  List<Long> addReferences(SourceConnection snapshotConnection, PublishedTable table, String rowsSql) {
+    List<Long> oids = readReferences(snapshotConnection, table, rowsSql);
+    referencedOids.addAll(oids);
+    return oids;
+  }
+
+  /** Returns whether {@code oids} has a role whose reverted rename no version would show. */
+  boolean hasUnversionedRole(Collection<Long> oids) {
+    return !canReadRoleVersions
+        && readLatestVersions(oids).stream().anyMatch(object -> object.version() == null);
   }
 
   static List<Long> readReferences(
@@ -119,8 +128,7 @@ final class CopiedNames {
       return false;
     }
     Set<ObjectVersion> latest = readLatestVersions(referencedOids);
-    return !requireSnapshotNames(snapshotConnection, referencedOids, latest).equals(latest)
-        || latest.stream().anyMatch(object -> object.version() == null);
+    return !requireSnapshotNames(snapshotConnection, referencedOids, latest).equals(latest);
   }
 
   /** Returns the versions in the snapshot. Raises 40001 unless {@code latest} has their names. */
@@ -133,7 +141,7 @@ final class CopiedNames {
     return expected;
   }
 
-  Set<ObjectVersion> readLatestVersions(Collection<Long> oids) {
+  synchronized Set<ObjectVersion> readLatestVersions(Collection<Long> oids) {
     return readVersions(latestConnection, oids);
   }
 

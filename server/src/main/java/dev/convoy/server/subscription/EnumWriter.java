@@ -50,8 +50,31 @@ final class EnumWriter {
 
   /** {@code tables} are all published tables in the snapshot of a copy. */
   void setSnapshotTables(Collection<PublishedTable> tables) {
-    snapshotDefinitions =
-        tables.stream()
+    snapshotDefinitions = listDefinitions(tables);
+  }
+
+  /**
+   * Follows the rename of each enum whose previous name an enum of {@code newTables} has taken.
+   * Otherwise the lookup by name would store both in one local enum.
+   */
+  void releaseReusedNames(
+      Collection<PublishedTable> newTables, Collection<PublishedTable> publishedTables) {
+    List<CatalogContents.Name> newNames =
+        listDefinitions(newTables).stream().map(EnumWriter::getName).toList();
+    List<Usage> usages = listUsages();
+    for (Usage usage : usages) {
+      if (newNames.contains(getName(usage.source()))
+          && !isShared(usage.typeId(), usage.source(), usages)) {
+        listDefinitions(publishedTables).stream()
+            .filter(usage.source()::isSameType)
+            .findAny()
+            .ifPresent(current -> renameEnum(usage.typeId(), usage.source(), current));
+      }
+    }
+  }
+
+  private static List<EnumDefinition> listDefinitions(Collection<PublishedTable> tables) {
+    return tables.stream()
             .flatMap(table -> table.attributes().stream())
             .map(PublishedTable.Attribute::enumDefinition)
             .filter(Objects::nonNull)
@@ -88,13 +111,7 @@ final class EnumWriter {
             .max(Comparator.comparing(usage -> usage.source().equals(definition)));
     if (previous.isPresent()) {
       Usage usage = previous.get();
-      boolean isShared =
-          isUsedElsewhere(usage.typeId())
-              || usages.stream()
-                  .anyMatch(
-                      other ->
-                          other.typeId() == usage.typeId()
-                              && !other.source().isSameType(definition));
+      boolean isShared = isShared(usage.typeId(), definition, usages);
       if (definition.hasRenamedLabel(usage.source())
           && !hasLabels(usage.typeId(), definition.labels())) {
         if (isShared) {
@@ -130,6 +147,12 @@ final class EnumWriter {
     }
     alterEnum(typeId, "RENAME TO " + SourceConnection.quoteName(findUnusedName(definition)));
     return createEnum(definition, definition.name());
+  }
+
+  private boolean isShared(long typeId, EnumDefinition definition, List<Usage> usages) {
+    return isUsedElsewhere(typeId)
+        || usages.stream()
+            .anyMatch(other -> other.typeId() == typeId && !other.source().isSameType(definition));
   }
 
   private boolean mayBePublished(EnumDefinition definition) {

@@ -14,9 +14,11 @@ import dev.convoy.parser.syntax.SubscriptionStatement;
 import dev.convoy.server.activity.SubscriptionMonitor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +35,10 @@ public record SubscriptionStatements(
     SubscriberSession session,
     Consumer<String> notices) {
   public void runStatement(SubscriptionStatement statement) {
+    if (statement.action() == SubscriptionStatement.Action.REFRESH) {
+      // The subscription may fail during this wait, so its entry is read afterwards.
+      waitForReusedNames(statement);
+    }
     CatalogContents contents =
         session.callInStatement(
             context -> {
@@ -149,8 +155,7 @@ public record SubscriptionStatements(
   }
 
   private void refreshSubscription(Subscription previous, SubscriptionStatement statement) {
-    statement.checkOptions("copy_all", "text_columns");
-    boolean copiesAll = statement.findOption("copy_all").map(Option::getBoolean).orElse(false);
+    boolean copiesAll = parseCopyAll(statement);
     Subscription.Source old = previous.source();
     requireSlotName(old);
     try (SourceConnection connection = SourceConnection.open(old, false)) {
@@ -158,9 +163,7 @@ public record SubscriptionStatements(
           new Subscription.Source(
               old.connection(),
               copiesAll ? connection.readDatabaseId() : old.databaseId(),
-              statement.publicationNames().isEmpty()
-                  ? old.publicationNames()
-                  : statement.publicationNames(),
+              listPublicationNames(statement, old),
               old.slotName(),
               listTextColumns(statement, old.textColumnNames()));
       ReplicationSlot slot = new ReplicationSlot(connection, source);
@@ -185,6 +188,63 @@ public record SubscriptionStatements(
         slot.createSlot(commit);
       } else {
         commit.run();
+      }
+    }
+  }
+
+  private static boolean parseCopyAll(SubscriptionStatement statement) {
+    statement.checkOptions("copy_all", "text_columns");
+    return statement.findOption("copy_all").map(Option::getBoolean).orElse(false);
+  }
+
+  private static List<String> listPublicationNames(
+      SubscriptionStatement statement, Subscription.Source previous) {
+    return statement.publicationNames().isEmpty()
+        ? previous.publicationNames()
+        : statement.publicationNames();
+  }
+
+  /**
+   * If the source has given the name of a subscribed table to another one, waits until the
+   * subscriber has renamed the local table, or has stopped. In the latter case, the new table gets a
+   * temporary name.
+   */
+  private void waitForReusedNames(SubscriptionStatement statement) {
+    CatalogContents contents =
+        session.callInStatement(
+            context -> {
+              context.authorizer().checkSuperuser("change a subscription");
+              return context.snapshot().getContents();
+            });
+    Subscription subscription = getSubscription(contents, statement.name());
+    if (parseCopyAll(statement) || !subscription.isRunnable()) {
+      return;
+    }
+    Subscription.Source source = subscription.source();
+    requireSlotName(source);
+    long lsn;
+    try (SourceConnection connection = SourceConnection.open(source, false)) {
+      new ReplicationSlot(connection, source).requireChangesFrom(0);
+      Map<Long, PublishedTable> added =
+          new TreeMap<>(
+              new SourceCatalog(connection, listPublicationNames(statement, source))
+                  .readCurrentTables());
+      Set<String> retainedLabels = new HashSet<>();
+      for (SubscribedTable table : subscription.listTables(contents).values()) {
+        if (added.remove(table.source().oid()) != null) {
+          retainedLabels.add(table.source().getLabel());
+        }
+      }
+      if (added.values().stream().map(PublishedTable::getLabel).noneMatch(retainedLabels::contains)) {
+        return;
+      }
+      lsn = connection.requestLogFlush();
+    }
+    try {
+      new LsnWaiter(cluster, monitor, session).waitForLsn(subscription.name(), lsn);
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        throw failure;
       }
     }
   }
@@ -243,6 +303,11 @@ public record SubscriptionStatements(
                                 .orElse("")));
               });
         });
+    definitions
+        .enums()
+        .releaseReusedNames(
+            unmatched.values().stream().filter(definitions::needsTemporaryName).toList(),
+            publishedTables.values());
     for (PublishedTable published : unmatched.values()) {
       if (published.heaps().isEmpty() && !published.isPublishedViaRoot()) {
         tryAddTable(definitions, catalog, published);

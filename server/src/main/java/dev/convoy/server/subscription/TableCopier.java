@@ -98,27 +98,37 @@ record TableCopier(
     if (names.requireSameNames(connection)) {
       copyRanges(
           new ArrayDeque<>(hashesByRange.keySet()),
-          (reader, range) -> {
-            if (computeExpectedHash(reader, range) != requireNonNull(hashesByRange.get(range))) {
-              throw CopiedNames.createRenameFailure();
-            }
-          });
+          (reader, range) -> verifyRange(reader, range, requireNonNull(hashesByRange.get(range))));
     }
     copyInParallel(
         new ConcurrentLinkedQueue<>(ranges.subList(namesEndIndex, ranges.size())), loader);
   }
 
-  /** Adds the hash of the text to {@code hashesByRange} if that text has names of objects. */
+  /**
+   * Adds the hash of the text to {@code hashesByRange} if that text has names of objects. Text that
+   * needs a second read in any case is verified here instead, while the heap's lock blocks TRUNCATE.
+   */
   private void loadRange(SourceConnection connection, Range range, Map<Range, Long> hashesByRange)
       throws SQLException, IOException {
-    names.addReferences(connection, range.table(), range.formatQuery());
+    List<Long> oids = names.addReferences(connection, range.table(), range.formatQuery());
     InputStream input = openCopy(connection, range.formatQuery());
     if (CopiedNames.isPrintedBy(range.table())) {
       RowHashingInputStream hashingInput = new RowHashingInputStream(input);
       progress.finishRange(range.loader().loadRows(hashingInput));
-      hashesByRange.put(range, hashingInput.getHashSum());
+      if (names.hasUnversionedRole(oids)) {
+        verifyRange(connection, range, hashingInput.getHashSum());
+      } else {
+        hashesByRange.put(range, hashingInput.getHashSum());
+      }
     } else {
       progress.finishRange(range.loader().loadRows(input));
+    }
+  }
+
+  private void verifyRange(SourceConnection connection, Range range, long loadedHash)
+      throws SQLException, IOException {
+    if (computeExpectedHash(connection, range) != loadedHash) {
+      throw CopiedNames.createRenameFailure();
     }
   }
 

@@ -71,7 +71,7 @@ record TableDefinitions(
    */
   long prepareTable(PublishedTable published) {
     CatalogContents.Name name = getName(published);
-    if (findTableWithSourceName(name).isPresent()) {
+    if (needsTemporaryName(published)) {
       String unusedName = findUnusedTableName(name, List.of());
       createTable(published, unusedName);
       long relationId =
@@ -109,6 +109,10 @@ record TableDefinitions(
     }
     checkColumns(getTable(relation.relationId()), published);
     return relation.relationId();
+  }
+
+  boolean needsTemporaryName(PublishedTable published) {
+    return findTableWithSourceName(getName(published)).isPresent();
   }
 
   private void createTable(PublishedTable published, String name) {
