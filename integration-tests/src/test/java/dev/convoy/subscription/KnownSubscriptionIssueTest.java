@@ -1,7 +1,6 @@
 package dev.convoy.subscription;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
@@ -10,9 +9,6 @@ import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,34 +60,6 @@ class KnownSubscriptionIssueTest {
     SourceServer.assertSameRows(source, convoy, "feed");
     List<String> actual = convoy.queryRows("SELECT link FROM notes");
     KnownIssues.expectFailure("wire-13", () -> assertThat(actual).containsExactly("target"));
-  }
-
-  /** The lock on t delays the failure, and the lock on notes delays the refresh's commit. */
-  @Test
-  void refreshesWhileSubscriberFailsAtDroppedTable() throws Exception {
-    source.execute(
-        "CREATE TABLE t (id int); CREATE TABLE own (id int); CREATE PUBLICATION feed FOR ALL TABLES");
-    convoy.execute("CREATE TABLE notes (id int)");
-    convoy.execute(SourceServer.formatCreate("feed", server));
-    SourceServer.assertSameRows(source, convoy, "feed");
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-        SqlClient refresher = new SqlClient(cluster.connect(1));
-        SqlClient subscriberLock = new SqlClient(cluster.connect(1));
-        SqlClient refreshLock = new SqlClient(cluster.connect(1))) {
-      subscriberLock.execute("BEGIN; LOCK TABLE t");
-      refreshLock.execute("BEGIN; LOCK TABLE notes");
-      source.execute("INSERT INTO t VALUES (1)");
-      SourceServer.waitForLockRequest(convoy);
-      source.execute("DROP TABLE own; CREATE TABLE notes (id int)");
-      Future<?> refresh =
-          executor.submit(() -> refresher.execute("ALTER SUBSCRIPTION feed REFRESH PUBLICATION"));
-      SourceServer.waitForRow(convoy, "SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(*) = 2");
-      subscriberLock.execute("COMMIT");
-      SourceServer.waitForState(convoy, "feed", "state = 'failed'");
-      refreshLock.execute("COMMIT");
-      KnownIssues.expectFailure(
-          "mirror-4", () -> assertThatCode(refresh::get).doesNotThrowAnyException());
-    }
   }
 
   @ParameterizedTest

@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -309,6 +312,33 @@ class SourceTransactionTest {
       }
     }
     SourceServer.assertSameRows(source, convoy, "feed", "TABLE notes", "TABLE barrier");
+  }
+
+  /** The lock on barrier delays the failure, and the lock on notes delays the refresh's commit. */
+  @Test
+  void refreshesWhileSubscriberFailsAtDroppedTable() throws Exception {
+    source.execute("CREATE TABLE barrier (id int); CREATE TABLE large_1 (id int)");
+    convoy.execute("CREATE TABLE notes (id int)");
+    createSubscription("ALL TABLES");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        SqlClient refresher = new SqlClient(cluster.connect(1));
+        SqlClient subscriberLock = new SqlClient(cluster.connect(1));
+        SqlClient refreshLock = new SqlClient(cluster.connect(1))) {
+      subscriberLock.execute("BEGIN; LOCK TABLE barrier");
+      refreshLock.execute("BEGIN; LOCK TABLE notes");
+      source.execute("INSERT INTO barrier VALUES (1)");
+      SourceServer.waitForLockRequest(convoy);
+      source.execute("DROP TABLE large_1; CREATE TABLE notes (id int)");
+      Future<?> refresh =
+          executor.submit(() -> refresher.execute("ALTER SUBSCRIPTION feed REFRESH PUBLICATION"));
+      SourceServer.waitForRow(
+          convoy, "SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(*) = 2");
+      subscriberLock.execute("COMMIT");
+      SourceServer.waitForState(convoy, "feed", "state = 'failed'");
+      refreshLock.execute("COMMIT");
+      refresh.get();
+    }
+    SourceServer.assertSameRows(source, convoy, "feed", "TABLE barrier", "TABLE notes");
   }
 
   /** REINDEX stops all four connections before the last partition. */

@@ -441,7 +441,8 @@ class SubscriptionTest {
     source.execute(createSql);
     createSubscription("TABLE t");
     alterSubscription(action);
-    source.execute("ALTER TABLE t RENAME TO old; ALTER TYPE status RENAME TO status_old;" + createSql);
+    source.execute(
+        "ALTER TABLE t RENAME TO old; ALTER TYPE status RENAME TO status_old;" + createSql);
     alterSubscription("REFRESH PUBLICATION");
     alterSubscription("ENABLE");
     assertChangeArrives("ALTER TYPE status ADD VALUE 'late'", query + "t", query + "old");

@@ -82,6 +82,20 @@ public final class InternalSession implements SubscriberSession, ClientChannel {
             statement.getCommandTag() + " cannot run inside a transaction block");
       }
     }
+    try {
+      return runAttempt(caller, statement);
+    } catch (SqlException failure) {
+      if (statement.action() != SubscriptionStatement.Action.REFRESH
+          || failure.getState() != SqlState.SERIALIZATION_FAILURE) {
+        throw failure;
+      }
+      // The subscriber may have committed its failure at the change that the refresh is to follow.
+      return runAttempt(caller, statement);
+    }
+  }
+
+  private static StatementResult runAttempt(
+      StatementContexts caller, SubscriptionStatement statement) {
     List<String> notices = new ArrayList<>();
     InternalSession internal =
         new InternalSession(caller.node(), caller.readCurrentRole(), statement.name());

@@ -74,7 +74,9 @@ final class CopiedNames {
     this.latestConnection = latestConnection;
     // pg_roles has no xmin.
     canReadRoleVersions =
-        latestConnection.queryTexts("SELECT has_table_privilege('pg_authid', 'SELECT')").contains("t");
+        latestConnection
+            .queryTexts("SELECT has_table_privilege('pg_authid', 'SELECT')")
+            .contains("t");
     versionsSql =
         canReadRoleVersions
             ? VERSIONS.formatted("o.xmin", "pg_authid")
@@ -86,7 +88,8 @@ final class CopiedNames {
   }
 
   /** Records and returns the OIDs in the result of {@code rowsSql}. Several threads call it. */
-  List<Long> addReferences(SourceConnection snapshotConnection, PublishedTable table, String rowsSql) {
+  List<Long> addReferences(
+      SourceConnection snapshotConnection, PublishedTable table, String rowsSql) {
     List<Long> oids = readReferences(snapshotConnection, table, rowsSql);
     referencedOids.addAll(oids);
     return oids;

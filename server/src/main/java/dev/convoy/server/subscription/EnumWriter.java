@@ -75,10 +75,10 @@ final class EnumWriter {
 
   private static List<EnumDefinition> listDefinitions(Collection<PublishedTable> tables) {
     return tables.stream()
-            .flatMap(table -> table.attributes().stream())
-            .map(PublishedTable.Attribute::enumDefinition)
-            .filter(Objects::nonNull)
-            .toList();
+        .flatMap(table -> table.attributes().stream())
+        .map(PublishedTable.Attribute::enumDefinition)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /**

@@ -206,8 +206,8 @@ public record SubscriptionStatements(
 
   /**
    * If the source has given the name of a subscribed table to another one, waits until the
-   * subscriber has renamed the local table, or has stopped. In the latter case, the new table gets a
-   * temporary name.
+   * subscriber has renamed the local table, or has stopped. In the latter case, the new table gets
+   * a temporary name.
    */
   private void waitForReusedNames(SubscriptionStatement statement) {
     CatalogContents contents =
@@ -235,7 +235,9 @@ public record SubscriptionStatements(
           retainedLabels.add(table.source().getLabel());
         }
       }
-      if (added.values().stream().map(PublishedTable::getLabel).noneMatch(retainedLabels::contains)) {
+      if (added.values().stream()
+          .map(PublishedTable::getLabel)
+          .noneMatch(retainedLabels::contains)) {
         return;
       }
       lsn = connection.requestLogFlush();

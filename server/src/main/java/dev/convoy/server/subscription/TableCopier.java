@@ -106,7 +106,8 @@ record TableCopier(
 
   /**
    * Adds the hash of the text to {@code hashesByRange} if that text has names of objects. Text that
-   * needs a second read in any case is verified here instead, while the heap's lock blocks TRUNCATE.
+   * needs a second read in any case is verified here instead, while the heap's lock blocks
+   * TRUNCATE.
    */
   private void loadRange(SourceConnection connection, Range range, Map<Range, Long> hashesByRange)
       throws SQLException, IOException {
