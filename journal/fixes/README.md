@@ -116,6 +116,7 @@
 - [storage-2: changing varchar to text left a partial index with the wrong rows](storage/partial_index_after_varchar_to_text_storage-2.md)
 - [ledger-2: the build of a partial index failed on deleted or uncommitted rows](storage/partial_index_fails_on_invisible_rows_ledger-2.md)
 - [A delete's result depended on the progress of compaction](storage/pending_row_copies_recovery-1.md)
+- [ordering-3: a partial index of a development build kept the old collation of `CASE`](storage/predicate_of_an_unreleased_build_ordering-3.md)
 - [rollout-1: A partial index that two releases had written lacked rows](storage/predicate_of_two_releases_rollout-1.md)
 - [disks-2: a replayed range delete was lost beside a corrupt segment header](storage/range_delete_beside_corrupt_header_disks-2.md)
 - [A replay accepted a rejected write, which then blocked a committed one](storage/replayed_rejections.md)
@@ -496,7 +497,7 @@
 - [user-6: `nextval` ignored the `ORDER BY` of a subquery](sql/nextval_ignores_order_by_user-6.md)
 - [values-2, clients-13: `nullif` of a `char(n)` column fails with XX000](sql/nullif_of_char_values-2.md)
 - [values-8: The alias of a function with rows of one column was that column](sql/one_column_row_values-8.md)
-- [](sql/order_by_respelled_subquery_leads-distinct.md)
+- [leads-distinct: `ORDER BY` did not match a `DISTINCT` subquery that has other qualifiers](sql/order_by_respelled_subquery_leads-distinct.md)
 - [evaluation-4: rows of `VALUES` with a subquery were inserted last](sql/order_of_values_with_subquery_evaluation-4.md)
 - [values-3: Under `C.utf8`, `ILIKE` kept the padding of a `char(n)` pattern](sql/padded_ilike_pattern_values-3.md)
 - [design-14: a parameter of a domain type was not checked](sql/parameter_of_domain_not_checked_design-14.md)
@@ -599,6 +600,7 @@
 - [operator-3: `restore --table` reused a sequence whose cached values were restored ids](transfer/cached_values_of_a_shared_sequence_operator-3.md)
 - [N41: a restore left out definitions whose calls no longer bind](transfer/calls_that_no_longer_bind_N41.md)
 - [wire-7: a cancelled subscription statement committed, or left its slot](transfer/cancelled_subscription_statement_wire-7.md)
+- [transit-5: one changed column cost functions that did not read it](transfer/changed_column_omits_unrelated_functions_transit-5.md)
 - [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
 - [subscriptions-11: a change of a column's collation was ignored](transfer/collation_change_ignored_subscriptions-11.md)
@@ -695,8 +697,10 @@
 - [runbook-17: an older backup of an ordinary role has no owners of views](transfer/older_backup_without_owners_runbook-17.md)
 - [backups-5: a materialized view that was left out failed the restore](transfer/omitted_materialized_view_backups-5.md)
 - [tools-6: `import` omitted rows that were not empty](transfer/omitted_rows_tools-6.md)
+- [transit-4: one operator on an enum cost most functions of a dump](transfer/operator_omits_unrelated_functions_transit-4.md)
 - [bounds-7: a backup with an overflowing index predicate could not be restored](transfer/overflowing_index_predicate_bounds-7.md)
 - [wire-6: a transaction that overlapped CREATE SUBSCRIPTION changed the subscribed table](transfer/overlapping_transaction_changes_table_wire-6.md)
+- [transit-1: an overload took the calls of an omitted function](transfer/overload_takes_omitted_calls_transit-1.md)
 - [connector-6: A subscription retried a row that cannot fit in the heap](transfer/oversized_source_row_connector-6.md)
 - [`restore` turned a role's own settings into its limits](transfer/own_settings_in_backups.md)
 - [repairs-2: a role's own setting lifted its limit when an old backup was restored](transfer/own_settings_in_old_backups_repairs-2.md)

@@ -1,4 +1,4 @@
-
+# leads-distinct: `ORDER BY` did not match a `DISTINCT` subquery that has other qualifiers
 
 Found by independent test, as a lead.
 
