@@ -76,6 +76,7 @@
 
 - [design-2: Cached partial aggregates kept the old labels of an enum](execution/cached_enum_labels_design-2.md)
 - [tally-5: a cached result of older workers outlasted the upgrade](execution/cached_result_of_older_workers_tally-5.md)
+- [queue-1: successive pattern matches on one wide value raised a spurious 53200](execution/copies_of_a_searched_value_queue-1.md)
 - [recovery-11: adding a node made open cursors fail](execution/cursor_on_moved_replica_recovery-11.md)
 - [transactions-14: the cache returned a stale result after a rolled-back ADD COLUMN](execution/digest_of_rolled_back_column_transactions-14.md)
 - [A stream that was paused before its attempt started was never resumed](execution/early_frames_lost_resume.md)
@@ -212,6 +213,7 @@
 - [N1: a cluster served an older backup although its sync records showed later commits](recovery/all_nodes_restored_N1.md)
 - [operator-8: a backup stored the outdated position of a sequence](recovery/backup_of_uncertain_sequence_operator-8.md)
 - [snapshot-1: a cancelled snapshot copy outlived its cancellation](recovery/cancelled_copy_snapshot-1.md)
+- [outage-1: the shards of one history were served under the catalog of another](recovery/catalog_of_other_history_outage-1.md)
 - [One start with a corrupt segment lost its table, although the file was repaired](recovery/checkpoint_without_replayed_write_repairs-1.md)
 - [audit-6: after a clean stop of five nodes, four wait for the fifth](recovery/clean_restart_waits_audit-6.md)
 - [ledger-3: a repeated commit stopped an intact shard for good](recovery/commit_across_metadata_loss_ledger-3.md)
@@ -256,6 +258,7 @@
 - [replay-2: a data node ignored its mark after a restore from before finalization](recovery/mark_ignored_for_format_4_replay-2.md)
 - [replay-6: a node that returned to its former machine stopped a restored cluster](recovery/mark_on_former_machine_replay-6.md)
 - [ledger-4: a deleted segment of a running replica stopped the truncation of its log](recovery/missing_mapped_segment_ledger-4.md)
+- [outage-2: a missing segment of a replaced shard kept a loss pending](recovery/missing_segment_of_replaced_shard_outage-2.md)
 - [salvage-2: a starting node deleted the evidence of stopped nodes on its machine](recovery/old_marks_deleted_salvage-2.md)
 - [ledger-2: accept-data-loss committed a prefix of a transaction](recovery/partial_commit_after_loss_ledger-2.md)
 - [ledger-7: after a loss of metadata, an index was rebuilt from a lagging replica](recovery/read_before_loss_entry_ledger-7.md)
@@ -285,6 +288,7 @@
 - [core-1: one stalled disk stopped all writes](recovery/stalled_disk_core-1.md)
 - [disks-2: a stalled disk still blocked writes for 11 s](recovery/stalled_disk_disks-2.md)
 - [A write hung if one replica was down and the disk of another was stalled](recovery/stalled_follower_blocks-6.md)
+- [chronicle-2: a leader whose disk stalled during a read of its log kept its shard](recovery/stalled_log_read_chronicle-2.md)
 - [audit-7: a node with a stalled disk became the witness of a clean shutdown](recovery/stalled_witness_audit-7.md)
 - [leads-19: accept-data-loss discarded a commit whose rows had survived](recovery/surviving_prepare_leads-19.md)
 - [What a sync record proves](recovery/sync_record_proofs.md)
@@ -366,6 +370,7 @@
 - [stress-4: Many constants of an enum exhausted the heap](catalog/enum_constants_heap_stress-4.md)
 - [runbook-15: a view's equal subqueries were printed differently](catalog/equal_subqueries_printed_differently_runbook-15.md)
 - [catalog-2: a function of another schema caused 40001](catalog/function_of_other_schema_catalog-2.md)
+- [ordering-1: an outer condition did not restrict a query with `(SELECT nextval(...))`](catalog/guard_of_nextval_ignores_conditions_ordering-1.md)
 - [Plans and errors showed values that a role could not select](catalog/hidden_values_clients-9.md)
 - [upkeep-1: a function stored ids before the finalization](catalog/id_before_finalization_upkeep-1.md)
 - [access-12: a role with `INSERT` on some columns could not use an identity column](catalog/identity_with_column_privileges_access-12.md)
@@ -430,11 +435,13 @@
 - [DROP INDEX for a temporary table dropped a permanent index](catalog/temporary_index_names_orm-6.md)
 - [rename-7: a new role inherited a dropped role's privilege on a temporary table](catalog/temporary_privilege_of_dropped_role_rename-7.md)
 - [access-15: after `SET ROLE`, a role read another role's temporary table](catalog/temporary_table_without_owner_access-15.md)
+- [queue-3: after `DROP OWNED`, a session could not replace its temporary table](catalog/temporary_table_without_owner_queue-3.md)
 - [reports-1: after a text column became an enum, its checks and indexes did not follow RENAME VALUE](catalog/text_to_enum_keeps_literals_reports-1.md)
 - [design-15: ALTER COLUMN TYPE read the literals of defaults and checks as values of the new type](catalog/type_change_reads_literals_again_design-15.md)
 - [catalog-4: a type change rounded a default to the old scale](catalog/type_change_rounded_default_catalog-4.md)
 - [conduit-1: the type in a column definition list did not follow a rename](catalog/type_in_column_definition_list_conduit-1.md)
 - [acks-4: a former leader took a password that was never committed](catalog/uncommitted_password_acks-4.md)
+- [ordering-2: the order of subqueries was enforced where PostgreSQL has another](catalog/unread_subquery_before_setval_ordering-2.md)
 - [backups-12: after an upgrade, a view over a user's table named pg_locks read the catalog relation](catalog/upgraded_view_reads_catalog_backups-12.md)
 - [closing-4: a new view over a function read the columns by their former names](catalog/view_after_swapped_columns_closing-4.md)
 - [A view and a change of its table both committed](catalog/view_beside_alter_transactions-4.md)
@@ -604,6 +611,7 @@
 - [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
 - [subscriptions-11: a change of a column's collation was ignored](transfer/collation_change_ignored_subscriptions-11.md)
+- [transit-2: the clauses that `import` adds changed the collation of a result](transfer/collation_of_an_imported_result_transit-2.md)
 - [interval-4: A literal in a partial index prevented the rename of a column](transfer/column_name_in_predicate_literal_interval-4.md)
 - [subscriptions-7: a column that was replaced during a copy was committed as NULL](transfer/column_replaced_during_copy_subscriptions-7.md)
 - [decoder-1: a subscription with a partitioned table lagged on a very busy source](transfer/commit_point_on_busy_source_decoder-1.md)
@@ -619,8 +627,10 @@
 - [steward-2: `restore --table` still copied a live shared sequence](transfer/copy_of_a_live_shared_sequence_steward-2.md)
 - [stream-1: a copy omitted a column that was dropped after its snapshot](transfer/copy_omits_dropped_column_stream-1.md)
 - [interval-2: A copy never ended beside TRUNCATE or GRANT on the source](transfer/copy_repeats_without_rename_interval-2.md)
+- [mirror-1: A copy never ended beside TRUNCATE if the user cannot read pg_authid](transfer/copy_repeats_without_role_versions_mirror-1.md)
 - [subscriptions-19: a copy committed without another table's schema change](transfer/copy_skips_schema_change_subscriptions-19.md)
 - [wire-1: a subscription's copy removed a leading U+FEFF](transfer/copy_strips_byte_order_mark_wire-1.md)
+- [mirror-2: After a table rotation, DDL that followed a refresh named the previous table](transfer/ddl_after_refresh_names_previous_table_mirror-2.md)
 - [subscriptions-20: a linguistic default collation was accepted silently](transfer/default_collation_accepted_subscriptions-20.md)
 - [N15: `import` ignored the default collation of the dumped database](transfer/default_collation_of_a_dump_N15.md)
 - [stream-5: SET DEFAULT restarted the copy of all tables](transfer/default_restarts_copy_stream-5.md)
@@ -677,6 +687,7 @@
 - [stream-6: dropping the last partition failed a subscription](transfer/last_partition_dropped_stream-6.md)
 - [backups-8: a table's owner read hidden rows during a restore](transfer/late_forced_row_security_backups-8.md)
 - [answers-3: `import` removed a leading space](transfer/leading_space_answers-3.md)
+- [transit-7: the text of a `SQL_ASCII` database got the collation `C.utf8`](transfer/letters_of_sql_ascii_transit-7.md)
 - [assumptions-10: an incomplete listing was not requested again](transfer/listing_not_retried_assumptions-10.md)
 - [assumptions-12: a locale with other digits made backups unrestorable](transfer/locale_digits_assumptions-12.md)
 - [stream-2: the lock of an ignored table stopped a subscription](transfer/lock_of_ignored_table_stream-2.md)
@@ -695,6 +706,7 @@
 - [backups-6: a repository restore kept the OIDs in `regclass` columns](transfer/oids_in_a_repository_backups-6.md)
 - [N19: a restore granted the default privileges of an old backup in all schemas](transfer/old_default_privileges_N19.md)
 - [runbook-17: an older backup of an ordinary role has no owners of views](transfer/older_backup_without_owners_runbook-17.md)
+- [transit-3: `import` left out definitions that pass text with `C` to a function](transfer/omitted_calls_with_c_arguments_transit-3.md)
 - [backups-5: a materialized view that was left out failed the restore](transfer/omitted_materialized_view_backups-5.md)
 - [tools-6: `import` omitted rows that were not empty](transfer/omitted_rows_tools-6.md)
 - [transit-4: one operator on an enum cost most functions of a dump](transfer/operator_omits_unrelated_functions_transit-4.md)
@@ -721,12 +733,15 @@
 - [custody-1: a recursive query failed over the columns of a `C.utf8` dump](transfer/recursion_over_collated_columns_custody-1.md)
 - [interval-1: A refresh fails after the source has dropped one table and swapped two](transfer/refresh_after_drop_and_swap_interval-1.md)
 - [connector-7: A refresh failed directly after the source had swapped two tables](transfer/refresh_after_swapped_tables_connector-7.md)
+- [mirror-4: A refresh directly after the source's DROP TABLE raises 40001](transfer/refresh_conflicts_with_failure_mirror-4.md)
+- [mirror-3: A refresh after the rotation of a table and its enum stored two enums as one](transfer/refresh_merges_rotated_enums_mirror-3.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
 - [steward-8: an imported function read the relation that an omitted one had hidden](transfer/relation_behind_an_omitted_one_steward-8.md)
 - [subscriptions-3: a rename was applied before the commits that preceded it](transfer/rename_before_backlog_subscriptions-3.md)
 - [subscriptions-2: a replaced and renamed column was NULL for good](transfer/replaced_column_is_null_subscriptions-2.md)
 - [subscriptions-15: a replaced enum kept its removed labels](transfer/replaced_enum_keeps_labels_subscriptions-15.md)
 - [adapter-2: The replacement of an enum by a longer one failed a subscription with a local view](transfer/replaced_enum_under_view_adapter-2.md)
+- [steward-10: after an accepted loss, a restore failed because of an unrelated sequence](transfer/restore_beside_uncertain_sequence_steward-10.md)
 - [operator-10: a restore gave the administrator's objects to the restoring superuser](transfer/restore_changes_owner_operator-10.md)
 - [archive-7: a restore by a user with a default role changed a table's owner](transfer/restore_ignores_default_role_archive-7.md)
 - [K59, K61: what `restore` still refuses](transfer/restore_limits_K59.md)
@@ -750,6 +765,7 @@
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
 - [custody-3: `restore --table` took the sequence of another schema for a moved one](transfer/sequence_of_another_tenant_custody-3.md)
 - [runbook-8: a backup stored a position that `setval` had lowered after its snapshot](transfer/sequence_set_after_the_snapshot_runbook-8.md)
+- [transit-6: `restore --table` selected other tenants' sequences](transfer/sequence_with_the_name_of_an_argument_transit-6.md)
 - [manifest-2: steady calls of `setval` failed every backup](transfer/setval_fails_backups_manifest-2.md)
 - [upkeep-leads: a restored view called `setval` on another sequence](transfer/setval_in_a_restored_view_upkeep-leads.md)
 - [backups-9: a user's `setval` took the calls of a restore](transfer/setval_overload_backups-9.md)
@@ -781,6 +797,7 @@
 - [assumptions-8: transaction_timeout repeated a copy without end](transfer/transaction_timeout_repeats_copy_assumptions-8.md)
 - [subscriptions-1: the subscriber truncated another local table after a client's rename](transfer/truncate_of_other_local_table_subscriptions-1.md)
 - [connector-3: a copy never ended if the source reloaded a small table](transfer/truncate_repeats_copy_connector-3.md)
+- [transit-8: `import` truncated a `name` of a LATIN1 database](transfer/truncated_name_of_a_latin1_dump_transit-8.md)
 - [steward-9: `import` truncated a value of type `name` or `"char"`](transfer/truncated_name_value_steward-9.md)
 - [assumptions-3: the copy had rows that the stream never changed](transfer/two_publications_stale_rows_assumptions-3.md)
 - [operator-7: unannotated Parquet strings were stored as hexadecimal text](transfer/unannotated_parquet_strings_operator-7.md)
