@@ -50,3 +50,18 @@ No query failed. Each run had 130 to 135 answers and about 7,000 inserts checked
 
 Availability has one known cost: [five members wait](../../fixes/recovery/restored_disks_K1.md) for a dead one after a crash of all nodes.
 The history check on 947e30ea had no violation in 55 faults on five nodes (seeds 270108 and 270109).
+
+## An earlier run of 0.3.1
+
+The manual has the run of `6f8379f8`. This one used the same command, before the last fixes of the Raft log and the lock queues.
+
+| Measure | 0.3.0 | `5ef68ca7` |
+|---|---|---|
+| Changed rows a second, with any backlog of the warm-up | 37,319, 36,018, 32,270 | 33,598, 34,068, 34,612 |
+| Lag p99 in the first fifth of the run | 4,944, 6,599, 1,841 ms | 6,438, 3,742, 2,524 ms |
+| Lag p99 in the last fifth | 1,587, 353, 224 ms | 4,606, 210, 228 ms |
+| Portal p99 | 78, 32, 26 ms | 38, 27, 25 ms |
+| Dashboard p99 | 261, 84, 70 ms | 96, 70, 66 ms |
+| All node CPU, for each changed row | 435, 444, 419 µs | 493, 419, 406 µs |
+
+Both builds began every run with a backlog, and the host was busy during the first three runs. The new build **missed the lag limit of 2 s in all three runs**, and 0.3.0 in two. The ranges of their CPU times overlap.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.apache.commons.io.file.PathUtils;
@@ -135,6 +136,25 @@ final class RolledBackMetadataTest {
             runCommand(cluster, "backup", "--directory", directory.resolve("failed"))
                 ::getCheckedOutput)
         .hasMessageContaining("is unknown after a loss of data");
+  }
+
+  @Test
+  @Order(3)
+  void importsNoPositionIntoUncertainSequence(@TempDir Path directory) throws Exception {
+    client.execute("CREATE TABLE notes (id integer)");
+    Path dump =
+        Files.writeString(
+            directory.resolve("dump.sql"),
+            """
+            INSERT INTO public.notes VALUES (1);
+            SELECT pg_catalog.setval('public.orders_id_seq', 1, true);
+            """);
+    var result = runCommand(cluster, "import", dump);
+    client.assertFails("55000", "SELECT nextval('orders_id_seq')");
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    assertThat(result.output()).contains("is unknown after a loss of data");
+    assertThat(client.queryRows("TABLE notes")).containsExactly("1");
+    client.execute("DROP TABLE notes");
   }
 
   @Test

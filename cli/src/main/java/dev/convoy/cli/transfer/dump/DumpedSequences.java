@@ -2,8 +2,12 @@ package dev.convoy.cli.transfer.dump;
 
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SequenceAdvancer;
+import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.repository.BackupCatalog;
+import dev.convoy.server.system.SchemaFormatter;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,11 +15,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sequences and identity columns of a dump. They get their positions before the rows are
@@ -37,6 +43,9 @@ final class DumpedSequences {
   private static final Pattern POSITION =
       DumpSyntax.compilePattern(
           "SELECT pg_catalog\\.setval\\('((?:[^']|'')++)', (-?\\d+), (true|false)\\)");
+
+  /** The rows of {@code convoy.definitions} that lack a position; null until they are needed. */
+  private @Nullable List<List<String>> uncertainDefinitions;
 
   private final Set<QualifiedName> identityNames = new HashSet<>();
   private final Map<QualifiedName, String> creationsByName = new LinkedHashMap<>();
@@ -97,6 +106,10 @@ final class DumpedSequences {
     if (creationsByName.containsKey(parsedName) || identityNames.contains(parsedName)) {
       return client.tryExecute(sql);
     }
+    if (hasUnknownPosition(client, parsedName)) {
+      return Optional.of(
+          String.valueOf(Sequences.createUnknownPosition(parsedName.name()).getMessage()));
+    }
     client.execute("BEGIN");
     try {
       new SequenceAdvancer(client)
@@ -113,5 +126,19 @@ final class DumpedSequences {
     }
     client.execute("COMMIT");
     return Optional.empty();
+  }
+
+  /** After a loss of data, setval would make the outdated position of such a sequence certain. */
+  private boolean hasUnknownPosition(Client client, QualifiedName name) throws SQLException {
+    if (uncertainDefinitions == null) {
+      uncertainDefinitions =
+          client.queryRows(
+              "SELECT definition FROM convoy.definitions WHERE definition LIKE "
+                  + SchemaFormatter.quoteLiteral("%" + BackupCatalog.Definition.UNKNOWN_POSITION));
+    }
+    String sqlName =
+        SchemaFormatter.qualifyName(
+            Objects.requireNonNullElse(name.schema(), SchemaNames.PUBLIC), name.name());
+    return uncertainDefinitions.stream().anyMatch(row -> row.getFirst().contains(sqlName));
   }
 }
