@@ -1,0 +1,12 @@
+# freight-1: the literal default of an imported parameter has the collation `C`
+
+Found by independent test, freight-1. A remainder of [transit-3](omitted_calls_with_c_arguments_transit-3.md).
+
+**Symptom.** Under `C.utf8`, a quoted body has `lower(details ->> 'label') = lower(secret)`, and `secret` has the default `'Ärzte'`. A policy that calls it showed a row that PostgreSQL hides, after an import with status 0.
+That is a regression: 0.3.0 and f95972d6 hid the row. With a column on the left, 0.3.0 was right too, and f95972d6 was not.
+
+**Cause.** `DefaultCollationRewriter` gives no clause to an operation on a parameter, and `addArgumentClauses` reaches only the arguments that a call writes.
+
+**Open.** It was recorded after the last change of 0.3.1, and no fix was tried.
+
+**Test.** `KnownTransferIssueTest.givesTheDefaultCollationToTheDefaultOfAParameter` expects the failure.
