@@ -12,5 +12,6 @@ Found by independent test, outage-1. The regression is undone, and an older vari
 Without it, the tester also saw no node come up after a data-only node had returned with such a disk.
 
 **Test.** `DiscardedDiskTest.servesOneHistoryIfAllOfItsTermsAreLater`, seen failing before the revert. `servesDiscardedShardUnderRestoredCatalogWithLaterTerm` is expected to fail: one run served the wrong row, and in another the nodes did not come up.
+Both tests failed intermittently (1 of 12 and 2 of 6 runs), because the two restored replicas could elect each other. `VoteFilter` now lets only the discarded shard log win.
 
 **Cost.** salvage-1 is open again beside running peers.

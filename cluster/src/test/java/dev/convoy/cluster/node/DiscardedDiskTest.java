@@ -9,6 +9,8 @@ import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.cluster.raft.TermChanges;
+import dev.convoy.cluster.raft.VoteFilter;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
@@ -87,6 +89,7 @@ final class DiscardedDiskTest {
         cluster, getMetadataTerm(cluster) + (laterHistory == History.DISCARDED ? TERM_MARGIN : 1));
     createTable(cluster, DISCARDED_TABLE);
     long discardedTerm = getMetadataTerm(cluster);
+    long discardedShardTerm = cluster.getReplica(3, 0).getLastPosition().term();
     Path discardedDisk = directory.resolve("discarded");
     cluster.stop(3);
     FileUtils.copyDirectory(cluster.getDirectory(3).toFile(), discardedDisk.toFile());
@@ -94,6 +97,8 @@ final class DiscardedDiskTest {
     cluster.restoreDisk(3);
     RestoredClusterTest.restoreNodes(cluster, 1, 2);
     cluster.clearSharedMemory(1, 2, 3);
+    VoteFilter shardVotes = new VoteFilter(0);
+    cluster.decorateTransports(shardVotes::decorateTransport);
     cluster.start(1, 2, 3);
     cluster.waitUntilUp();
     if (laterHistory == History.RESTORED) {
@@ -101,7 +106,14 @@ final class DiscardedDiskTest {
     }
     createTable(cluster, RESTORED_TABLE);
 
+    // Nodes 1 and 2 could otherwise elect each other, and overwrite the discarded shard log.
+    shardVotes.requireLastLogTerm(discardedShardTerm);
     cluster.stop(3);
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(cluster.getReplica(nodeId, 0).getLastPosition().term())
+          .isLessThan(discardedShardTerm);
+      TermChanges.raiseTerm(cluster.getReplica(nodeId, 0));
+    }
     cluster.eraseDisk(3);
     Files.move(discardedDisk, cluster.getDirectory(3));
     cluster.start(3);
