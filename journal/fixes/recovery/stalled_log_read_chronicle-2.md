@@ -18,6 +18,6 @@ It also held its replicator's lock, for which JRaft waits under the group's lock
 
 **Test.** `StalledDiskTest.handsOverAGroupWhoseLogReadDoesNotReturn` and `handsOverAGroupWhileAReadIndexWaitsForAReplicator`.
 
-**Remaining.** A restarted replica that fetches entries from the stalled node in its recovery gate stayed there for over 10 s in a draft of the test, and its shard gave 57P03 meanwhile.
+**Remaining.** A restarted replica that fetches entries from the stalled node in its recovery gate stayed there for over 10 s in a draft of the test, and its shard gave 57P03 meanwhile. See laggard-2.
 
 **Cost.** Not measured: a map entry for each read from a file, and a hand-off to another thread for proposals while a follower is down.

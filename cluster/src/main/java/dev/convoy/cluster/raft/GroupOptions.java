@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** The JRaft settings of one replica. They also carry our transport to the RPC client. */
 final class GroupOptions extends NodeOptions {
@@ -30,6 +31,7 @@ final class GroupOptions extends NodeOptions {
   private final RaftHost host;
   private final AtomicBoolean hasFailedAppend = new AtomicBoolean();
   private final int groupId;
+  private volatile BooleanSupplier followerCheck = () -> false;
 
   GroupOptions(RaftHost host, int groupId) {
     this.host = host;
@@ -69,6 +71,15 @@ final class GroupOptions extends NodeOptions {
   /** Returns whether an append has failed since the last call. */
   boolean pollFailedAppend() {
     return hasFailedAppend.getAndSet(false);
+  }
+
+  void setFollowerCheck(BooleanSupplier followerCheck) {
+    this.followerCheck = followerCheck;
+  }
+
+  /** Returns whether the replica is a follower. Takes no lock. */
+  boolean isFollower() {
+    return followerCheck.getAsBoolean();
   }
 
   RaftHost getHost() {

@@ -76,6 +76,7 @@ final class JRaftNode extends NodeImpl implements LogView {
     // RaftHost routes our requests. JRaft's global registry would allow one cluster per process.
     NodeManager.getInstance().addAddress(getServerId().getEndpoint());
     GroupExecutor.register(getGroupId());
+    options.setFollowerCheck(() -> getNodeState() == State.STATE_FOLLOWER);
     boolean isStarted = init(options);
     NodeManager.getInstance().remove(this);
     if (isStarted) {

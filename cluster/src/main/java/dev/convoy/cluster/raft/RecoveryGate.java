@@ -124,13 +124,15 @@ final class RecoveryGate {
     corruptFiles.clear();
   }
 
-  private static Optional<Map.Entry<Integer, ReplicaStatus>> findSource(
+  /** Returns the peer with the most current log. The phase only breaks ties. */
+  static Optional<Map.Entry<Integer, ReplicaStatus>> findSource(
       Map<Integer, ReplicaStatus> replies) {
     return replies.entrySet().stream()
         .max(
             Map.Entry.comparingByValue(
                 Comparator.comparing(ReplicaStatus::lastPosition)
-                    .thenComparing(reply -> reply.phase() != Phase.DAMAGED)));
+                    .thenComparing(reply -> reply.phase() != Phase.DAMAGED)
+                    .thenComparing(reply -> reply.phase() != Phase.STALLED)));
   }
 
   private void fetchLog(int sourceId, LogPosition entryFloor) throws IOException {

@@ -78,6 +78,14 @@ final class TransportRpcClient implements RpcClient {
     // A probe of the follower's log differs from a heartbeat by its empty data field.
     boolean isHeartbeat =
         kind == Kind.APPEND_ENTRIES && append.getEntriesCount() == 0 && !append.hasData();
+    // A former leader stops its replicators in sequence, and waits for one that reads a stalled
+    // log. The heartbeats of the others would prevent an election meanwhile.
+    if (isHeartbeat && options.isFollower()) {
+      link.getCallbackExecutor()
+          .execute(
+              () -> callback.complete(null, Futures.createUnavailable("the leader stepped down")));
+      return;
+    }
     if (isHeartbeat && link.isHeartbeatRedundant(append.getTerm(), sendNanos)) {
       Message acceptance =
           AppendEntriesResponse.newBuilder().setTerm(append.getTerm()).setSuccess(true).build();

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.util.ThreadId;
 import dev.convoy.cluster.IsolationLevel;
@@ -29,6 +30,7 @@ import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,10 +125,8 @@ final class StalledDiskTest {
       RunningReplica<?> leader = findShardReplica(cluster.getNode(leaderId)).getRunning();
       RunningReplica<?> successor = findShardReplica(cluster.getNode(successorId)).getRunning();
       NodeImpl node = (NodeImpl) readField(leader, "node");
-      Field field = NodeImpl.class.getDeclaredField("replicatorGroup");
-      field.setAccessible(true);
       ThreadId replicator =
-          ((ReplicatorGroup) field.get(node))
+          findReplicators(node)
               .getReplicator(
                   node.listPeers().stream()
                       .filter(peer -> peer.getPort() == stoppedId)
@@ -154,6 +154,47 @@ final class StalledDiskTest {
       }
       waitUntil("the group has a leader", () -> successor.isLeader() || leader.isLeader());
     }
+  }
+
+  /** A leader that steps down stops its replicators in the order of their map. */
+  @Test
+  void electsALeaderWhileTheFormerOneWaitsForAReplicator(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      int leaderId = awaitPreferredLeader(cluster);
+      RunningReplica<?> leader = findShardReplica(cluster.getNode(leaderId)).getRunning();
+      RunningReplica<?> second = findShardReplica(cluster.getNode(leaderId % 3 + 1)).getRunning();
+      RunningReplica<?> third =
+          findShardReplica(cluster.getNode((leaderId + 1) % 3 + 1)).getRunning();
+      NodeImpl node = (NodeImpl) readField(leader, "node");
+      Object handler = Proxy.getInvocationHandler(findReplicators(node));
+      Map<?, ?> replicators = (Map<?, ?>) readField(handler, "replicators.replicatorMap");
+      ThreadId firstReplicator = (ThreadId) replicators.values().iterator().next();
+
+      firstReplicator.lock();
+      try {
+        // A vote request of a later term makes the leader step down.
+        RequestVoteRequest request =
+            RequestVoteRequest.newBuilder()
+                .setGroupId(node.getGroupId())
+                .setServerId(node.getNodeId().getPeerId().toString())
+                .setPeerId(node.getNodeId().getPeerId().toString())
+                .setTerm(leader.getLeaderTerm() + 1)
+                .setLastLogTerm(0)
+                .setLastLogIndex(0)
+                .setPreVote(false)
+                .build();
+        Thread.startVirtualThread(() -> node.handleRequestVoteRequest(request));
+        waitUntil("another node leads", () -> second.isLeader() || third.isLeader());
+      } finally {
+        firstReplicator.unlock();
+      }
+    }
+  }
+
+  private static ReplicatorGroup findReplicators(NodeImpl node) throws Exception {
+    Field field = NodeImpl.class.getDeclaredField("replicatorGroup");
+    field.setAccessible(true);
+    return (ReplicatorGroup) field.get(node);
   }
 
   /** The leader reads entries for a lagging follower, after a new entry or an accepted probe. */

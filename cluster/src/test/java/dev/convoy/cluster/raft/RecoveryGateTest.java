@@ -4,20 +4,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
+import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.SqlException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Node 3 has ten entries, and has failed to send a file. */
 final class RecoveryGateTest {
   private final SqlException failure = Futures.createUnavailable("timeout");
 
+  /** Node 3 has ten entries, and has failed to send a file. */
   @Test
   void excludesFailedPeerOnlyIfIntactPeerIsAsCurrent() {
     assertThat(excludeFailedPeer(createStatus(Phase.CURRENT, 10))).containsOnlyKeys(1);
     assertThatThrownBy(() -> excludeFailedPeer(createStatus(Phase.CURRENT, 9))).isSameAs(failure);
     assertThatThrownBy(() -> excludeFailedPeer(createStatus(Phase.DAMAGED, 10))).isSameAs(failure);
+  }
+
+  @Test
+  void prefersHealthyPeerToStalledPeerWithSameLog() {
+    ReplicaStatus stalled = createStatus(Phase.STALLED, 10);
+    ReplicaStatus healthy = createStatus(Phase.CURRENT, 10);
+    assertThat(findSourceId(stalled, healthy)).isEqualTo(2);
+    assertThat(findSourceId(healthy, stalled)).isEqualTo(1);
+  }
+
+  /**
+   * The replica waits for a stalled peer that is ahead. A fix must first show that the additional
+   * entry is uncommitted, as the recovery protocol does for a node that is down.
+   */
+  @Test
+  void avoidsStalledPeerWithLongerLog() throws Exception {
+    int sourceId = findSourceId(createStatus(Phase.STALLED, 11), createStatus(Phase.CURRENT, 10));
+    KnownIssues.expectFailure("laggard-2", () -> assertThat(sourceId).isEqualTo(2));
+  }
+
+  private static int findSourceId(ReplicaStatus firstPeer, ReplicaStatus secondPeer) {
+    return RecoveryGate.findSource(new TreeMap<>(Map.of(1, firstPeer, 2, secondPeer)))
+        .orElseThrow()
+        .getKey();
   }
 
   private Map<Integer, ReplicaStatus> excludeFailedPeer(ReplicaStatus otherPeer) {
