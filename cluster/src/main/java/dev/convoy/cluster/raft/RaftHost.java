@@ -240,7 +240,6 @@ public final class RaftHost implements AutoCloseable {
     try {
       Optional<Path> snapshot = stored.findSnapshot();
       if (snapshot.isPresent()) {
-        SnapshotDirectory.createMissingFiles(snapshot.get(), factory::isSegmentFile);
         state.restore(snapshot.get());
       }
       stored.readCommands(state::apply);

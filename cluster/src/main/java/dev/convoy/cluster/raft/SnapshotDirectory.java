@@ -266,17 +266,9 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
    * loads as corrupt. No save may run meanwhile.
    */
   void createMissingFiles(Predicate<String> filter) throws IOException {
-    createMissingFiles(getCurrentDirectory(), filter);
-  }
-
-  /** Does the same in {@code snapshot}, unless its manifest is missing or corrupt. */
-  static void createMissingFiles(Path snapshot, Predicate<String> filter) throws IOException {
-    if (!SnapshotIdentity.isManifestIntact(snapshot)) {
-      return;
-    }
-    for (var entry : SnapshotIdentity.parseManifest(snapshot).getFilesList()) {
-      Path file = snapshot.resolve(entry.getName());
-      if (filter.test(entry.getName()) && Files.notExists(file)) {
+    for (String name : readChecksums().keySet()) {
+      Path file = getCurrentDirectory().resolve(name);
+      if (filter.test(name) && Files.notExists(file)) {
         LOG.error("{} is missing, and no other replica exists; creating an empty file", file);
         Files.createFile(file);
       }

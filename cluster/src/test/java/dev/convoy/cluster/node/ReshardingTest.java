@@ -14,6 +14,7 @@ import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -218,21 +219,41 @@ final class ReshardingTest {
   }
 
   @Test
-  void recoversTheOtherTablesOfOldShardWithMissingSegment() {
+  void keepsALossPendingIfAnOldShardLacksASegment() throws Exception {
     try (TestCluster cluster =
         new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
-      Accounts.create(cluster, "damaged").commitInsert(1, 0, DamagedDiskTest.ROW_COUNT);
-      Accounts.create(cluster, "intact").commitInsert(1, 0, 10);
-      var _ = Accounts.create(cluster, "filler").insertUntilLogsAreTruncated(4, 0);
-      cluster.stop(4);
-      assertThat(cluster.listFiles(4, "replicas/shard-0/snapshot/snapshot_.*/0[.]segment"))
-          .isNotEmpty()
-          .allSatisfy(Damage.DELETION::applyTo);
-      reshardAndLoseNewShards(cluster);
-
-      assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
-          .containsEntry("intact", LongStream.range(0, 10).boxed().toList());
+      damageOldShardAndLoseNewShards(cluster, Damage.DELETION);
+      KnownIssues.expectFailure(
+          "outage-2",
+          () ->
+              assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
+                  .containsKey("intact"));
     }
+  }
+
+  @Test
+  void recoversOnlyTheOtherTablesOfOldShardWithCorruptSegment() throws Exception {
+    try (TestCluster cluster =
+        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      damageOldShardAndLoseNewShards(cluster, Damage.TRUNCATION);
+      var keys = LossResult.awaitRecovery(cluster).keysBySourceName();
+      assertThat(keys).containsEntry("intact", LongStream.range(0, 10).boxed().toList());
+      KnownIssues.expectFailure("relapse-1", () -> assertThat(keys).containsKey("damaged"));
+    }
+  }
+
+  /** The table "damaged" has 10 rows outside the segment that gets {@code damage}. */
+  private static void damageOldShardAndLoseNewShards(TestCluster cluster, Damage damage) {
+    Accounts damaged = Accounts.create(cluster, "damaged");
+    damaged.commitInsert(1, 0, DamagedDiskTest.ROW_COUNT);
+    damaged.commitInsert(1, DamagedDiskTest.ROW_COUNT, DamagedDiskTest.ROW_COUNT + 10);
+    Accounts.create(cluster, "intact").commitInsert(1, 0, 10);
+    var _ = Accounts.create(cluster, "filler").insertUntilLogsAreTruncated(4, 0);
+    cluster.stop(4);
+    assertThat(cluster.listFiles(4, "replicas/shard-0/snapshot/snapshot_.*/0[.]segment"))
+        .isNotEmpty()
+        .allSatisfy(damage::applyTo);
+    reshardAndLoseNewShards(cluster);
   }
 
   /** Node 4 is stopped, and then becomes the only data node. */
