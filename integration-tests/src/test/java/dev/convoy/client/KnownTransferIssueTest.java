@@ -122,8 +122,7 @@ final class KnownTransferIssueTest {
         """
         CREATE FUNCTION public.is_secret(label text, secret text DEFAULT 'Ärzte'::text) RETURNS boolean
             LANGUAGE sql AS $$SELECT lower(label) = lower(secret)$$;""");
-    List<String> ids = queryVisibleIds();
-    KnownIssues.expectFailure("freight-1", () -> assertThat(ids).containsExactly("2"));
+    assertThat(queryVisibleIds()).containsExactly("2");
   }
 
   @Test
@@ -134,8 +133,7 @@ final class KnownTransferIssueTest {
             LANGUAGE sql AS $$SELECT lower(label) = lower(secrets[1])$$;
         CREATE FUNCTION public.is_secret(label text) RETURNS boolean
             LANGUAGE sql AS $$SELECT public.is_listed(label, '{Ärzte}')$$;""");
-    List<String> ids = queryVisibleIds();
-    KnownIssues.expectFailure("freight-2", () -> assertThat(ids).containsExactly("2"));
+    assertThat(queryVisibleIds()).containsExactly("2");
   }
 
   @Test
@@ -144,8 +142,7 @@ final class KnownTransferIssueTest {
         """
         CREATE FUNCTION public.is_secret(label name) RETURNS boolean
             LANGUAGE sql AS $$SELECT lower(label) = 'ärzte'$$;""");
-    List<String> ids = queryVisibleIds();
-    KnownIssues.expectFailure("freight-3", () -> assertThat(ids).containsExactly("2"));
+    assertThat(queryVisibleIds()).containsExactly("2");
   }
 
   @Test
