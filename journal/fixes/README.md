@@ -245,6 +245,7 @@
 - [disks-3: write errors in one log stopped all shards of a node](recovery/failing_log_stops_all_shards_disks-3.md)
 - [volume-2: the procedure for a file backup omitted sequences and subscriptions](recovery/file_restore_stops_sequences_volume-2.md)
 - [ledger-6: a shard without commits forgot prepares, and their transaction committed](recovery/first_write_without_fence_ledger-6.md)
+- [laggard-1: the heartbeats of a former leader prevented an election](recovery/heartbeats_after_step_down_laggard-1.md)
 - [volume-4: a label that was added during a recovery replaced a lost one](recovery/label_added_during_recovery_volume-4.md)
 - [leads-3: a commit record that no peer could fetch](recovery/large_commit_record_leads-3.md)
 - [Two requests that outlived an accepted loss](recovery/late_messages_after_loss.md)
@@ -289,6 +290,7 @@
 - [disks-2: a stalled disk still blocked writes for 11 s](recovery/stalled_disk_disks-2.md)
 - [A write hung if one replica was down and the disk of another was stalled](recovery/stalled_follower_blocks-6.md)
 - [chronicle-2: a leader whose disk stalled during a read of its log kept its shard](recovery/stalled_log_read_chronicle-2.md)
+- [laggard-2: a restarted replica kept fetching from a stalled peer](recovery/stalled_recovery_source_laggard-2.md)
 - [audit-7: a node with a stalled disk became the witness of a clean shutdown](recovery/stalled_witness_audit-7.md)
 - [leads-19: accept-data-loss discarded a commit whose rows had survived](recovery/surviving_prepare_leads-19.md)
 - [What a sync record proves](recovery/sync_record_proofs.md)
@@ -354,6 +356,7 @@
 - [A default role without a membership made sessions unusable](catalog/default_role_without_membership.md)
 - [clients-5: a default setting blocked every login](catalog/default_setting_blocks_logins_clients-5.md)
 - [design-20: ADD COLUMN ... DEFAULT did not find a user's function](catalog/default_with_user_function_design-20.md)
+- [refresh-3: Two defaults call one sequence column by column](catalog/defaults_call_sequence_by_column_refresh-3.md)
 - [dialect-4: pg_depend was empty, and pg_settings had no units](catalog/dependencies_and_settings_dialect-4.md)
 - [policy-3: `DISCARD TEMP` always gave 40001 after `LIKE`](catalog/discard_after_like_policy-3.md)
 - [audit-2: a discarded commit revived the old superuser password](catalog/discarded_version_outranks_password_audit-2.md)
@@ -426,6 +429,7 @@
 - [sequences-3: the `setval` of a subquery ran out of order](catalog/setval_in_subquery_out_of_order_sequences-3.md)
 - [sequences-1: a subquery called `setval` for rows that did not evaluate it](catalog/setval_in_unevaluated_subquery_sequences-1.md)
 - [tally-2: `setval` of a `nextval` was refused for a single row](catalog/single_setval_of_nextval_refused_tally-2.md)
+- [refresh-2: A subquery in an INSERT of one row reads an outdated currval](catalog/stale_currval_in_subquery_refresh-2.md)
 - [runbook-12: `public.t.*` in a view was printed as `t.*`](catalog/star_lost_its_schema_runbook-12.md)
 - [conduit-2: a stored call truncated its argument to a `varchar(n)` domain](catalog/stored_call_truncated_argument_conduit-2.md)
 - [rename-4: a role could break all catalogs by writing a stored id](catalog/stored_id_in_statement_rename-4.md)
@@ -611,6 +615,9 @@
 - [leads-10: four kinds of file were changed silently](transfer/changed_values_leads-10.md)
 - [operator-13: `import` used the zone of the client's machine](transfer/client_time_zone_operator-13.md)
 - [subscriptions-11: a change of a column's collation was ignored](transfer/collation_change_ignored_subscriptions-11.md)
+- [freight-3: an imported parameter of type `name` always has the collation `C`](transfer/collation_of_a_name_parameter_freight-3.md)
+- [freight-1: the literal default of an imported parameter has the collation `C`](transfer/collation_of_a_parameter_default_freight-1.md)
+- [freight-2: an array literal that a quoted body passes has the collation `C`](transfer/collation_of_an_array_argument_freight-2.md)
 - [transit-2: the clauses that `import` adds changed the collation of a result](transfer/collation_of_an_imported_result_transit-2.md)
 - [interval-4: A literal in a partial index prevented the rename of a column](transfer/column_name_in_predicate_literal_interval-4.md)
 - [subscriptions-7: a column that was replaced during a copy was committed as NULL](transfer/column_replaced_during_copy_subscriptions-7.md)
@@ -672,6 +679,7 @@
 - [`import` refused a CSV file whose first line is `""`](transfer/import_quoted_empty_first_line.md)
 - [user-2: after `import` left out a function, its calls used another overload](transfer/import_rebinds_overload_user-2.md)
 - [operator-5: an import set a live sequence back](transfer/import_rewinds_a_sequence_operator-5.md)
+- [laggard-3: a data-only dump made an unknown sequence position certain](transfer/import_sets_unknown_position_laggard-3.md)
 - [leads-4: import trimmed `bytea` and `json` values](transfer/import_trimmed_bytes_leads-4.md)
 - [`import` trimmed the labels of an enum](transfer/import_trims_enum_labels.md)
 - [runbook-6: an imported view changed its meaning beside a user's cast or overload](transfer/imported_casts_and_built_in_calls_runbook-6.md)
@@ -734,6 +742,7 @@
 - [interval-1: A refresh fails after the source has dropped one table and swapped two](transfer/refresh_after_drop_and_swap_interval-1.md)
 - [connector-7: A refresh failed directly after the source had swapped two tables](transfer/refresh_after_swapped_tables_connector-7.md)
 - [mirror-4: A refresh directly after the source's DROP TABLE raises 40001](transfer/refresh_conflicts_with_failure_mirror-4.md)
+- [refresh-1: A refresh stores a renamed enum and the new enum of its name as one](transfer/refresh_merges_enums_of_one_name_refresh-1.md)
 - [mirror-3: A refresh after the rotation of a table and its enum stored two enums as one](transfer/refresh_merges_rotated_enums_mirror-3.md)
 - [answers-5: a definition that is now refused failed a restore, or an upgraded table](transfer/refused_literals_answers-5.md)
 - [steward-8: an imported function read the relation that an omitted one had hidden](transfer/relation_behind_an_omitted_one_steward-8.md)
@@ -763,6 +772,7 @@
 - [subscriptions-5: ALTER SCHEMA ... RENAME went unnoticed](transfer/schema_rename_unnoticed_subscriptions-5.md)
 - [steward-3: `restore --table` omitted a sequence that a text value names](transfer/sequence_in_a_text_value_steward-3.md)
 - [backups-3: a backup stored the start value for the sequence of a table that was dropped after its snapshot](transfer/sequence_of_a_dropped_table_backups-3.md)
+- [freight-5: `restore --table` omits a sequence that a later, named or computed argument names](transfer/sequence_of_a_later_or_computed_argument_freight-5.md)
 - [custody-3: `restore --table` took the sequence of another schema for a moved one](transfer/sequence_of_another_tenant_custody-3.md)
 - [runbook-8: a backup stored a position that `setval` had lowered after its snapshot](transfer/sequence_set_after_the_snapshot_runbook-8.md)
 - [transit-6: `restore --table` selected other tenants' sequences](transfer/sequence_with_the_name_of_an_argument_transit-6.md)
@@ -797,6 +807,7 @@
 - [assumptions-8: transaction_timeout repeated a copy without end](transfer/transaction_timeout_repeats_copy_assumptions-8.md)
 - [subscriptions-1: the subscriber truncated another local table after a client's rename](transfer/truncate_of_other_local_table_subscriptions-1.md)
 - [connector-3: a copy never ended if the source reloaded a small table](transfer/truncate_repeats_copy_connector-3.md)
+- [freight-4: `import` truncates a domain over `name` of a LATIN1 database](transfer/truncated_domain_over_name_freight-4.md)
 - [transit-8: `import` truncated a `name` of a LATIN1 database](transfer/truncated_name_of_a_latin1_dump_transit-8.md)
 - [steward-9: `import` truncated a value of type `name` or `"char"`](transfer/truncated_name_value_steward-9.md)
 - [assumptions-3: the copy had rows that the stream never changed](transfer/two_publications_stale_rows_assumptions-3.md)

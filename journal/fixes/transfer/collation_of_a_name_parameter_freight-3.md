@@ -6,6 +6,8 @@ Found by independent test, freight-3. A regression of the fix of [archive-1](uni
 
 **Cause.** `DefaultCollationRewriter.rewriteBody` merges the collation of the parameter's type into that of the call. PostgreSQL keeps the collation of a `text` column through the conversion to `name`.
 
-**Open.** It was recorded after the last change of 0.3.1, and no fix was tried.
+**Fix.** A parameter of type `name` no longer counts as `C` in the body, and a constant for it gets no clause.
 
-**Test.** `KnownTransferIssueTest.givesTheCollationOfItsArgumentToAParameterOfTypeName` expects the failure.
+**Test.** `KnownTransferIssueTest.givesTheCollationOfItsArgumentToAParameterOfTypeName`, which showed the bug before the fix. No tester has tried the fix.
+
+**Cost.** None measured.

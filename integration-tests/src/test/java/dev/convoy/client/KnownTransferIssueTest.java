@@ -126,6 +126,16 @@ final class KnownTransferIssueTest {
   }
 
   @Test
+  void givesTheCollationOfItsArgumentToAParameterWithADefault() throws Exception {
+    importPolicy(
+        """
+        CREATE FUNCTION public.is_secret(label text DEFAULT ''::text) RETURNS boolean
+            LANGUAGE sql AS $$SELECT lower(label) = 'ärzte'$$;""");
+    String isSecret = client.queryValue("SELECT is_secret('Ärzte' COLLATE \"C\")");
+    KnownIssues.expectFailure("archive-1", () -> assertThat(isSecret).isEqualTo("f"));
+  }
+
+  @Test
   void givesTheDefaultCollationToAnArrayLiteralOfAQuotedBody() throws Exception {
     importPolicy(
         """
