@@ -225,6 +225,7 @@
 - [K30: a snapshot copy hung when its source deleted its replica](recovery/copy_from_deleted_replica_K30.md)
 - [A write that read a corrupt block stopped a shard with one replica](recovery/corrupt_block_without_peer_recovery-9.md)
 - [A corrupt log record that the snapshot covered deleted the later entries](recovery/corrupt_record_before_snapshot_blocks-4.md)
+- [relapse-1: one corrupt segment of a replaced shard drops the table's intact rows](recovery/corrupt_segment_of_replaced_shard_relapse-1.md)
 - [disks-4: one corrupt block of the shared log erased all later ones](recovery/corrupt_shared_block_disks-4.md)
 - [K29: the cluster waits after a crash beside a node that is down](recovery/crash_beside_down_node_K29.md)
 - [N4: a damaged last commit was dropped with a warning](recovery/damaged_commit_after_power_loss_N4.md)
@@ -842,6 +843,7 @@
 - [The manual of 0.3.0 contradicted itself, and made exceptions to the brief](testing/contradictions_and_exceptions_of_0_3_0.md)
 - [N69: The test of an open bug was deleted](testing/deleted_known_issue_test_N69.md)
 - [N63: History tests discarded availability violations](testing/discarded_availability_N63.md)
+- [relapse-2: the tests of a discarded disk failed intermittently](testing/election_of_a_discarded_shard_relapse-2.md)
 - [K10: five answers at 2 TB were too high](testing/higher_counts_at_scale_K10.md)
 - [The history check's clients moved to other nodes](testing/history_check_client_failover.md)
 - [SubscriptionFaultTest killed the node after its copy had committed](testing/kill_after_subscription_copy.md)

@@ -6,7 +6,7 @@ Found by independent test, outage-1. The regression is undone, and an older vari
 
 **Cause.** Both histories allocate the same table ids and enum keys, and each group chooses its log alone. The first attempt at salvage-1 made the shards keep the running history, while the metadata group took the log with the later term.
 
-**Fix.** That attempt is reverted, after its extension to the metadata group had failed. All groups again take the log with the later term, which is from one history if that has had more elections in every group.
+**Fix.** That attempt is reverted, after its extension to the metadata group had failed. Each group again elects a log by itself, usually that with the later term, which is from one history if that has had more elections in every group.
 
 **What stays open.** If one history has the later metadata term and the other the later term of a shard, they are still mixed. The reverted attempt had prevented that for a discarded shard beside running peers.
 Without it, the tester also saw no node come up after a data-only node had returned with such a disk.
