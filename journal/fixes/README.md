@@ -161,6 +161,7 @@
 - [journey-4: a statement that failed behind a savepoint kept its row locks](transactions/failed_statement_keeps_row_locks_journey-4.md)
 - [commit-4: a failed upsert called `nextval` twice for each key](transactions/failed_upsert_skips_values_commit-4.md)
 - [commit-2: an upsert waited for rows although it had to fail](transactions/failed_upsert_waited_commit-2.md)
+- [queue-2: the first waiter behind a writer can lose its lease](transactions/first_waiter_loses_lease_queue-2.md)
 - [`CREATE INDEX` failed an open transaction that had truncated the table](transactions/index_beside_truncate_drivers-4.md)
 - [A large `UPDATE` that shifts keys failed with 23505](transactions/large_key_update_plain-4.md)
 - [`CREATE INDEX` failed beside an uncommitted `TRUNCATE`, although the index was stored](transactions/late_index_beside_truncate_repairs-3.md)
