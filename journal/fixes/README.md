@@ -620,6 +620,7 @@
 - [freight-3: an imported parameter of type `name` always has the collation `C`](transfer/collation_of_a_name_parameter_freight-3.md)
 - [freight-1: the literal default of an imported parameter has the collation `C`](transfer/collation_of_a_parameter_default_freight-1.md)
 - [freight-2: an array literal that a quoted body passes has the collation `C`](transfer/collation_of_an_array_argument_freight-2.md)
+- [closure-3: a literal for a domain over an array has the collation `C`](transfer/collation_of_an_array_domain_closure-3.md)
 - [transit-2: the clauses that `import` adds changed the collation of a result](transfer/collation_of_an_imported_result_transit-2.md)
 - [interval-4: A literal in a partial index prevented the rename of a column](transfer/column_name_in_predicate_literal_interval-4.md)
 - [subscriptions-7: a column that was replaced during a copy was committed as NULL](transfer/column_replaced_during_copy_subscriptions-7.md)
@@ -628,6 +629,7 @@
 - [N11: a composite value in text_columns was outdated after ALTER TYPE](transfer/composite_text_outdated_N11.md)
 - [custody-2: text from `jsonb` and enums of a `C.utf8` dump has the collation `C`](transfer/computed_text_of_a_unicode_dump_custody-2.md)
 - [`import` ran out of a node's memory on a dump with conflict clauses](transfer/conflict_dump_memory_repairs-4.md)
+- [closure-2: a constant for a `name` parameter split the collation of a call](transfer/constant_for_a_name_parameter_closure-2.md)
 - [operator-1: a restore that was continued after an accepted loss lacked rows](transfer/continued_restore_after_loss_operator-1.md)
 - [operator-2: a continued restore mixed two backups with one number](transfer/continued_restore_of_another_backup_operator-2.md)
 - [upkeep-leads: a dump with CRLF changed its literals, and a compressed one was read as CSV](transfer/converted_or_compressed_dump_upkeep-leads.md)
@@ -790,6 +792,7 @@
 - [stream-4: after a burst of DDL, a subscription waited for any open transaction](transfer/snapshot_after_burst_of_ddl_stream-4.md)
 - [decoder-2: a subscription stayed `streaming` although its source could not decode a transaction](transfer/source_cannot_decode_transaction_decoder-2.md)
 - [wire-12: a source in WIN1252 sorted differently](transfer/source_encoding_order_wire-12.md)
+- [closure-1: two parameters of an imported function had different collations](transfer/split_collation_of_parameters_closure-1.md)
 - [assumptions-14: sslrootcert was ignored with sslmode=require](transfer/sslrootcert_ignored_assumptions-14.md)
 - [leads-3: a large dump lost the rows with a known foreign key value](transfer/staged_import_and_foreign_keys_leads-3.md)
 - [nonces-1, nonces-4: a staged import differed from a direct one](transfer/staged_import_nonces-1.md)

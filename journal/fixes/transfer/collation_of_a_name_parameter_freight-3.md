@@ -6,8 +6,6 @@ Found by independent test, freight-3. A regression of the fix of [archive-1](uni
 
 **Cause.** `DefaultCollationRewriter.rewriteBody` merges the collation of the parameter's type into that of the call. PostgreSQL keeps the collation of a `text` column through the conversion to `name`.
 
-**Fix.** A parameter of type `name` no longer counts as `C` in the body, and a constant for it gets no clause.
+**Open.** A fix was tried and undone: see [closure-1](split_collation_of_parameters_closure-1.md).
 
-**Test.** `KnownTransferIssueTest.givesTheCollationOfItsArgumentToAParameterOfTypeName`, which showed the bug before the fix. No tester has tried the fix.
-
-**Cost.** None measured.
+**Test.** `KnownTransferIssueTest.givesTheCollationOfItsArgumentToAParameterOfTypeName` expects the failure.

@@ -7,8 +7,6 @@ That is a regression: 0.3.0 and f95972d6 hid the row. With a column on the left,
 
 **Cause.** `DefaultCollationRewriter` gives no clause to an operation on a parameter, and `addArgumentClauses` reaches only the arguments that a call writes.
 
-**Fix.** The operations on a parameter with a default get their clauses in the body. Two attempts failed first: a clause on the default's expression did not change the result, and rewriting the whole body for the default collation broke calls that pass text with `C`.
+**Open.** A fix was tried and undone: see [closure-1](split_collation_of_parameters_closure-1.md).
 
-**Test.** `KnownTransferIssueTest.givesTheDefaultCollationToTheDefaultOfAParameter`, which showed the bug before the fix. No tester has tried the fix.
-
-**Cost.** Such a parameter has `C.utf8` also for an argument with `C`, which is listed under archive-1.
+**Test.** `KnownTransferIssueTest.givesTheDefaultCollationToTheDefaultOfAParameter` expects the failure.

@@ -7,8 +7,6 @@ That is a regression: 0.3.0 and f95972d6 hid the row. With a column in place of 
 
 **Cause.** `DefaultCollationRewriter.acceptsClause` skips a string constant for an array parameter, because a clause would make it `text`. The operation on the parameter has no clause either.
 
-**Fix.** The operations on an array parameter get their clauses in the body. A cast with a clause around the constant was tried first, and did not change the result.
+**Open.** A fix was tried and undone: see [closure-1](split_collation_of_parameters_closure-1.md).
 
-**Test.** `KnownTransferIssueTest.givesTheDefaultCollationToAnArrayLiteralOfAQuotedBody`, which showed the bug before the fix. No tester has tried the fix.
-
-**Cost.** Such a parameter has `C.utf8` also for an argument with `C`, which is listed under archive-1.
+**Test.** `KnownTransferIssueTest.givesTheDefaultCollationToAnArrayLiteralOfAQuotedBody` expects the failure.

@@ -122,17 +122,8 @@ final class KnownTransferIssueTest {
         """
         CREATE FUNCTION public.is_secret(label text, secret text DEFAULT 'Ärzte'::text) RETURNS boolean
             LANGUAGE sql AS $$SELECT lower(label) = lower(secret)$$;""");
-    assertThat(queryVisibleIds()).containsExactly("2");
-  }
-
-  @Test
-  void givesTheCollationOfItsArgumentToAParameterWithADefault() throws Exception {
-    importPolicy(
-        """
-        CREATE FUNCTION public.is_secret(label text DEFAULT ''::text) RETURNS boolean
-            LANGUAGE sql AS $$SELECT lower(label) = 'ärzte'$$;""");
-    String isSecret = client.queryValue("SELECT is_secret('Ärzte' COLLATE \"C\")");
-    KnownIssues.expectFailure("archive-1", () -> assertThat(isSecret).isEqualTo("f"));
+    List<String> ids = queryVisibleIds();
+    KnownIssues.expectFailure("freight-1", () -> assertThat(ids).containsExactly("2"));
   }
 
   @Test
@@ -143,7 +134,21 @@ final class KnownTransferIssueTest {
             LANGUAGE sql AS $$SELECT lower(label) = lower(secrets[1])$$;
         CREATE FUNCTION public.is_secret(label text) RETURNS boolean
             LANGUAGE sql AS $$SELECT public.is_listed(label, '{Ärzte}')$$;""");
-    assertThat(queryVisibleIds()).containsExactly("2");
+    List<String> ids = queryVisibleIds();
+    KnownIssues.expectFailure("freight-2", () -> assertThat(ids).containsExactly("2"));
+  }
+
+  @Test
+  void givesTheDefaultCollationToALiteralOfAnArrayDomain() throws Exception {
+    importPolicy(
+        """
+        CREATE DOMAIN public.handle AS text[];
+        CREATE FUNCTION public.is_listed(label text, secrets public.handle) RETURNS boolean
+            LANGUAGE sql AS $$SELECT lower(label) = lower(secrets[1])$$;
+        CREATE FUNCTION public.is_secret(label text) RETURNS boolean
+            LANGUAGE sql AS $$SELECT public.is_listed(label, '{Ärzte}')$$;""");
+    List<String> ids = queryVisibleIds();
+    KnownIssues.expectFailure("closure-3", () -> assertThat(ids).containsExactly("2"));
   }
 
   @Test
@@ -152,7 +157,8 @@ final class KnownTransferIssueTest {
         """
         CREATE FUNCTION public.is_secret(label name) RETURNS boolean
             LANGUAGE sql AS $$SELECT lower(label) = 'ärzte'$$;""");
-    assertThat(queryVisibleIds()).containsExactly("2");
+    List<String> ids = queryVisibleIds();
+    KnownIssues.expectFailure("freight-3", () -> assertThat(ids).containsExactly("2"));
   }
 
   @Test

@@ -128,29 +128,6 @@ public final class DefaultCollationRewriter {
     return SqlParser.replaceRanges(sql, edits, Edit::range, Edit::text);
   }
 
-  /**
-   * No clause on an argument reaches the default of a parameter or an array constant, so the
-   * operations on such a parameter get their clauses in the body.
-   */
-  private RelationCollations deriveParameter(
-      ParameterContext parameter, DerivedCollation callCollation) {
-    DerivedCollation input =
-        callCollation == PARAMETER && (parameter.expression() != null || isArray(parameter))
-            ? DEFAULT
-            : callCollation;
-    return CollationDeriver.listParameters(
-        List.of(parameter), type -> definitions.getTypeCollation(type).applyToResult(input));
-  }
-
-  private static boolean isArray(ParameterContext parameter) {
-    return parameter.typeName().getText().endsWith("]");
-  }
-
-  /** A constant of this type has C, but a conversion to it keeps the collation of its input. */
-  private static boolean isName(ParameterContext parameter) {
-    return Lexemes.getTypeName(parameter.typeName()).name().equals("name");
-  }
-
   private static boolean isSensitive(ParserRuleContext node, CollationDeriver deriver) {
     return switch (node) {
       case LikeContext like -> like.LIKE() == null;
@@ -281,12 +258,11 @@ public final class DefaultCollationRewriter {
   }
 
   /**
-   * A clause makes a string constant text, which the parameter of an array type does not accept,
-   * and would replace the collation C of a constant of type name.
+   * A clause makes a string constant text, which the parameter of an array type does not accept.
    */
   private boolean acceptsClause(ParameterContext parameter, ParserRuleContext argument) {
     return definitions.getTypeCollation(parameter.typeName()) != NONE
-        && !((isArray(parameter) || isName(parameter)) && argument.getText().endsWith("'"));
+        && !(parameter.typeName().getText().endsWith("]") && argument.getText().endsWith("'"));
   }
 
   private boolean dependsOnArguments(CreateFunctionContext function) {
@@ -320,12 +296,11 @@ public final class DefaultCollationRewriter {
     List<ParameterContext> inputs = listInputs(function);
     DerivedCollation callCollation =
         inputs.stream()
-            .filter(parameter -> !isName(parameter))
             .map(parameter -> definitions.getTypeCollation(parameter.typeName()))
             .reduce(input, DerivedCollation::mergeWith);
     RelationCollations parameters =
-        RelationCollations.concatenateAll(
-            inputs.stream().map(parameter -> deriveParameter(parameter, callCollation)).toList());
+        CollationDeriver.listParameters(
+            inputs, type -> definitions.getTypeCollation(type).applyToResult(callCollation));
     String sql = Lexemes.getString(body);
     return tryParse(sql).map(tree -> rewriteTree(sql, tree, parameters)).orElse(sql);
   }
