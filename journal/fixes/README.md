@@ -299,6 +299,7 @@
 - [volume-3: a temporary table made an empty table count as damaged](recovery/temporary_table_damages_empty_table_volume-3.md)
 - [stall-1: a follower that waited for a read did not notice its stalled disk](recovery/term_read_hides_a_stall_stall-1.md)
 - [K52, K53: writes did not resume within 3 s](recovery/time_until_writes_resume_K52.md)
+- [closure-4: a leader with a stalled read blocks in the transfer to a lagging follower](recovery/transfer_to_lagging_follower_closure-4.md)
 - [N24: a read error in a small file kept a replica from starting](recovery/unreadable_marker_N24.md)
 - [A short disk outage that also failed reads stopped the cluster beside a down node](recovery/unreadable_metadata_disk_blocks-5.md)
 - [A running replica answered in a term that it had failed to save](recovery/unsaved_term.md)
