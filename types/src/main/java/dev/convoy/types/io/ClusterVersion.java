@@ -19,6 +19,9 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** The formats and rules of release 0.3.1. */
   public static final ClusterVersion V5 = new ClusterVersion(5);
 
+  /** The formats and rules of release 0.4.0. */
+  public static final ClusterVersion V6 = new ClusterVersion(6);
+
   /** The lowest version at which this build serves. It only replays the entries of lower ones. */
   public static final ClusterVersion MIN_SUPPORTED = V4;
 
