@@ -2,8 +2,8 @@ package dev.convoy.runtime;
 
 /**
  * Marks the sizes at which work is split, flushed or compacted. A node always uses the default. The
- * simulation links these calls to a value that it draws for each seed, so that
- * small inputs reach the code for large ones.
+ * simulation links these calls to a value that it draws for each seed, so that small inputs reach
+ * the code for large ones.
  *
  * <p>Call these methods where the limit is used, and not in a static initializer, which runs once
  * for all seeds. No answer may depend on such a limit, and neither may the result of a log entry.
