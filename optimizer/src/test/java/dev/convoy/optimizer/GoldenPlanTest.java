@@ -1,14 +1,20 @@
 package dev.convoy.optimizer;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.optimizer.explain.PlanExplainer;
+import dev.convoy.plan.node.Exchange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the plans of the freight templates with the files in {@code src/test/plans}. {@code
@@ -20,11 +26,7 @@ class GoldenPlanTest {
   @Test
   void plansFreightTemplatesForOneNode() throws IOException {
     checkPlans(
-        "freight_1_node.txt",
-        new TestPlanner(
-            new StatisticsCatalog(1_000_000),
-            new OptimizerSettings(
-                SubqueryStrategy.AUTO, 8, 8, 1, OptimizerSettings.DEFAULT_TASK_BUDGET)));
+        "freight_1_node.txt", createForOneNode());
   }
 
   @Test
@@ -35,6 +37,40 @@ class GoldenPlanTest {
   @Test
   void plansFreightTemplatesWithAnIndex() throws IOException {
     checkPlans("freight_64_nodes_indexed.txt", TestPlanner.createWithLaneIndex());
+  }
+
+  /** The statistics end with 2026-12-31. */
+  @ParameterizedTest
+  @ValueSource(strings = {"2026-12-31", "2027-01-01", "2027-01-02", "2027-01-05"})
+  void keepsThePlansOnDaysAfterTheStatistics(String day) throws IOException {
+    Map<String, String> queries = FreightTemplates.readQueries(day);
+    SoftAssertions assertions = new SoftAssertions();
+    for (TestPlanner planner :
+        List.of(
+            createForOneNode(), TestPlanner.createForCluster(), TestPlanner.createWithLaneIndex())) {
+      FreightTemplates.readQueries()
+          .forEach(
+              (name, sql) ->
+                  assertions
+                      .assertThat(listOperators(planner, requireNonNull(queries.get(name))))
+                      .as("%s on %d nodes", name, planner.settings().nodeCount())
+                      .isEqualTo(listOperators(planner, sql)));
+    }
+    assertions.assertAll();
+  }
+
+  private static List<String> listOperators(TestPlanner planner, String sql) {
+    return TestPlanner.listNodes(planner.planQuery(sql)).stream()
+        .map(node -> node instanceof Exchange exchange ? exchange.routing() : node)
+        .map(operator -> operator.getClass().getSimpleName())
+        .toList();
+  }
+
+  private static TestPlanner createForOneNode() {
+    return new TestPlanner(
+        new StatisticsCatalog(1_000_000),
+        new OptimizerSettings(
+            SubqueryStrategy.AUTO, 8, 8, 1, OptimizerSettings.DEFAULT_TASK_BUDGET));
   }
 
   private static void checkPlans(String fileName, TestPlanner planner) throws IOException {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     than it has rows
  * @param blockFraction for a clustered column, the fraction of the table's blocks that filters on
  *     clustered columns have left
+ * @param isAscending whether new rows are expected to exceed the maximum of {@code statistics}, as
+ *     times and serial keys do
  */
 public record ColumnEstimate(
     double distinctCount,
@@ -30,7 +32,8 @@ public record ColumnEstimate(
     double maximum,
     @Nullable ColumnStatistics statistics,
     double tableRowCount,
-    double blockFraction) {
+    double blockFraction,
+    boolean isAscending) {
   /** How many times the mean frequency the most frequent value of a skewed column has. */
   private static final double MIN_SKEW = 50;
 
@@ -53,7 +56,8 @@ public record ColumnEstimate(
         Double.POSITIVE_INFINITY,
         null,
         0,
-        1);
+        1,
+        false);
   }
 
   static ColumnEstimate createBoolean(double trueFraction) {
@@ -118,7 +122,12 @@ public record ColumnEstimate(
         Double.POSITIVE_INFINITY,
         statistics,
         tableRowCount,
-        1);
+        1,
+        statistics.isClustered()
+            || type.kind() == TypeKind.DATE
+            || type.kind() == TypeKind.TIMESTAMP
+            || type.kind() == TypeKind.TIMESTAMPTZ
+            || (type.isInteger() && tableRowCount > 0 && count > tableRowCount / 2));
   }
 
   /**
@@ -169,7 +178,7 @@ public record ColumnEstimate(
     List<Object> bounds = statistics == null ? List.of() : statistics.histogramBounds();
     return bounds.isEmpty()
         ? maximum - minimum
-        : Math.min(maximum, Histogram.getPosition(bounds.getLast())) - getLeastPosition();
+        : Histogram.estimateGreatestPosition(this) - getLeastPosition();
   }
 
   double getLeastPosition() {
@@ -239,7 +248,7 @@ public record ColumnEstimate(
             maximum,
             statistics,
             tableRowCount,
-            blockFraction);
+            blockFraction, isAscending);
   }
 
   ColumnEstimate withByteCount(double newCount) {
@@ -252,7 +261,7 @@ public record ColumnEstimate(
         maximum,
         statistics,
         tableRowCount,
-        blockFraction);
+        blockFraction, isAscending);
   }
 
   ColumnEstimate withNullFraction(double newFraction) {
@@ -265,7 +274,7 @@ public record ColumnEstimate(
         maximum,
         statistics,
         tableRowCount,
-        blockFraction);
+        blockFraction, isAscending);
   }
 
   ColumnEstimate withMaxFrequency(double newFrequency) {
@@ -278,7 +287,7 @@ public record ColumnEstimate(
         maximum,
         statistics,
         tableRowCount,
-        blockFraction);
+        blockFraction, isAscending);
   }
 
   ColumnEstimate withBounds(double newMinimum, double newMaximum) {
@@ -291,7 +300,7 @@ public record ColumnEstimate(
         newMaximum,
         statistics,
         tableRowCount,
-        blockFraction);
+        blockFraction, isAscending);
   }
 
   ColumnEstimate withBlockFraction(double newFraction) {
@@ -304,6 +313,6 @@ public record ColumnEstimate(
         maximum,
         statistics,
         tableRowCount,
-        newFraction);
+        newFraction, isAscending);
   }
 }

@@ -150,6 +150,6 @@ public final class EstimateCorrections {
             known.isClustered(),
             known.sample()),
         rowCount,
-        estimate.blockFraction());
+        estimate.blockFraction(), estimate.isAscending());
   }
 }

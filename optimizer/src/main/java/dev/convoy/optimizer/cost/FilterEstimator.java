@@ -216,6 +216,9 @@ public final class FilterEstimator {
       }
       remainingFraction -= frequent.fraction();
     }
+    if (Histogram.isUnseen(estimate, value) && !estimate.isSkewed()) {
+      return (1 - estimate.nullFraction()) / estimate.distinctCount();
+    }
     double remainingCount =
         Math.max(1, estimate.distinctCount() - statistics.frequentValues().size());
     return Math.max(remainingFraction / remainingCount, 0.01 / estimate.distinctCount());
@@ -256,10 +259,8 @@ public final class FilterEstimator {
     if (isUnchanged || narrowed.distinctCount() < original.distinctCount()) {
       return 1;
     }
-    double fraction =
-        Histogram.getFraction(original.statistics(), narrowed.minimum(), narrowed.maximum())
-            / Histogram.getFraction(original.statistics(), original.minimum(), original.maximum());
-    // Stale statistics do not cover the newest values, so a range keeps at least one value.
+    double fraction = Histogram.estimateFraction(narrowed) / Histogram.estimateFraction(original);
+    // A range keeps at least one value.
     double kept =
         Double.isNaN(fraction)
             ? 1
