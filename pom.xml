@@ -26,6 +26,7 @@
   </modules>
   <properties>
     <aws.version>2.59.7</aws.version>
+    <junit.version>6.1.3</junit.version>
     <netty.version>4.2.21.Final</netty.version>
     <tcnative.version>2.0.86.Final</tcnative.version>
     <maven.compiler.release>25</maven.compiler.release>
@@ -156,7 +157,12 @@
       <dependency>
         <groupId>org.junit.jupiter</groupId>
         <artifactId>junit-jupiter</artifactId>
-        <version>6.1.3</version>
+        <version>${junit.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.junit.platform</groupId>
+        <artifactId>junit-platform-console</artifactId>
+        <version>${junit.version}</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>
@@ -216,6 +222,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <scope>test</scope>
@@ -240,11 +251,10 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <!-- Surefire runs selected tests. test-support/run_tests.py runs all, with the same options. -->
+            <argLine>"@${maven.multiModuleProjectDirectory}/.mvn/test-jvm.options"</argLine>
             <!-- One test JVM per five cores, and at least one: a test may run several nodes. -->
             <forkCount>0.2C</forkCount>
-            <!-- Starts the long classes of the packages history and correctness before the short ones of client. -->
-            <runOrder>reversealphabetical</runOrder>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
@@ -294,6 +304,8 @@
         </dependency>
       </dependencies>
       <build>
+        <!-- The tests run meanwhile, from the classes in target. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

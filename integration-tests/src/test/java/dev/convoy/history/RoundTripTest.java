@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * in a one-row table selects the outer rows, so that both sizes have the same plan. The property
  * {@code convoy.outerRowCount} sets the larger size.
  */
+@Tag("latency")
 final class RoundTripTest {
   private static final int NODE_COUNT = 4;
   private static final int SMALL_ROW_COUNT = 50;

@@ -6,10 +6,12 @@ import dev.convoy.testsupport.PortRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("latency")
 class ZoneHistoryTest {
   private static final Duration MAX_WRITE_GAP = Duration.ofSeconds(5);
 

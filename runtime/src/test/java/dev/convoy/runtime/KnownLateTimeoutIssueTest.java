@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
  * (1 ms in a burst) of each statement that arrived earlier. A busy machine only lengthens that
  * delay.
  */
+@Tag("latency")
 final class KnownLateTimeoutIssueTest {
   private static final int STATEMENTS_PER_CARRIER = 100;
 

@@ -20,9 +20,11 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a resharding costs the clients of its cluster. */
+@Tag("latency")
 final class KnownReshardingIssueTest {
   private static final ShardMap TARGET = new ShardMap(1, 1, 1);
 

@@ -17,10 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes that fail, join and leave while others keep writing. */
+@Tag("latency")
 final class FailoverTest {
   private static final Duration MAX_WRITE_PAUSE = Duration.ofSeconds(3);
 
