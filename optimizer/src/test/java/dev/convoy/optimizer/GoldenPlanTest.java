@@ -25,8 +25,7 @@ class GoldenPlanTest {
 
   @Test
   void plansFreightTemplatesForOneNode() throws IOException {
-    checkPlans(
-        "freight_1_node.txt", createForOneNode());
+    checkPlans("freight_1_node.txt", createForOneNode());
   }
 
   @Test
@@ -47,7 +46,9 @@ class GoldenPlanTest {
     SoftAssertions assertions = new SoftAssertions();
     for (TestPlanner planner :
         List.of(
-            createForOneNode(), TestPlanner.createForCluster(), TestPlanner.createWithLaneIndex())) {
+            createForOneNode(),
+            TestPlanner.createForCluster(),
+            TestPlanner.createWithLaneIndex())) {
       FreightTemplates.readQueries()
           .forEach(
               (name, sql) ->

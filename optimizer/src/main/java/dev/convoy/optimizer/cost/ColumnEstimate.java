@@ -248,7 +248,8 @@ public record ColumnEstimate(
             maximum,
             statistics,
             tableRowCount,
-            blockFraction, isAscending);
+            blockFraction,
+            isAscending);
   }
 
   ColumnEstimate withByteCount(double newCount) {
@@ -261,7 +262,8 @@ public record ColumnEstimate(
         maximum,
         statistics,
         tableRowCount,
-        blockFraction, isAscending);
+        blockFraction,
+        isAscending);
   }
 
   ColumnEstimate withNullFraction(double newFraction) {
@@ -274,7 +276,8 @@ public record ColumnEstimate(
         maximum,
         statistics,
         tableRowCount,
-        blockFraction, isAscending);
+        blockFraction,
+        isAscending);
   }
 
   ColumnEstimate withMaxFrequency(double newFrequency) {
@@ -287,7 +290,8 @@ public record ColumnEstimate(
         maximum,
         statistics,
         tableRowCount,
-        blockFraction, isAscending);
+        blockFraction,
+        isAscending);
   }
 
   ColumnEstimate withBounds(double newMinimum, double newMaximum) {
@@ -300,7 +304,8 @@ public record ColumnEstimate(
         newMaximum,
         statistics,
         tableRowCount,
-        blockFraction, isAscending);
+        blockFraction,
+        isAscending);
   }
 
   ColumnEstimate withBlockFraction(double newFraction) {
@@ -313,6 +318,7 @@ public record ColumnEstimate(
         maximum,
         statistics,
         tableRowCount,
-        newFraction, isAscending);
+        newFraction,
+        isAscending);
   }
 }

@@ -150,6 +150,7 @@ public final class EstimateCorrections {
             known.isClustered(),
             known.sample()),
         rowCount,
-        estimate.blockFraction(), estimate.isAscending());
+        estimate.blockFraction(),
+        estimate.isAscending());
   }
 }

@@ -120,8 +120,7 @@ final class Histogram {
     }
     double density = getTailDensity(bounds);
     return start
-        + Math.clamp(
-            start - end, getUnseenFraction(column) / density, MAX_OPEN_FRACTION / density);
+        + Math.clamp(start - end, getUnseenFraction(column) / density, MAX_OPEN_FRACTION / density);
   }
 
   private static double getUnseenFraction(ColumnEstimate column) {
