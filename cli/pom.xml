@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.convoy</groupId>
     <artifactId>convoy</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>convoy-cli</artifactId>
   <dependencies>

@@ -41,7 +41,7 @@ final class KnownUpgradeIssueTest {
   }
 
   @Test
-  void renamesAKeyWhoseNameATableHasTaken(@TempDir Path directory) throws Exception {
+  void keepsTheNameOfAKeyThatATableHasTaken(@TempDir Path directory) throws Exception {
     client.execute(
         "CREATE TABLE lanes (id integer CONSTRAINT depots PRIMARY KEY); CREATE TABLE depots (id integer)");
     FormatFixture.runCommand(cluster, "backup", "--directory=" + directory);
@@ -49,8 +49,6 @@ final class KnownUpgradeIssueTest {
     FormatFixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=lanes");
     List<String> names =
         client.queryRows("SELECT conname FROM pg_constraint WHERE conrelid = 'lanes'::regclass");
-    assertThat(names).hasSize(1);
-
-    KnownIssues.expectFailure("backups-4", () -> assertThat(names).containsExactly("depots"));
+assertThat(names).containsExactly("depots");
   }
 }

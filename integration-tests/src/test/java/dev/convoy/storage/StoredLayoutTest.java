@@ -2,17 +2,11 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Sets;
-import com.tngtech.archunit.core.domain.JavaClass;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import dev.convoy.testing.Resources;
-import dev.convoy.transport.Endpoint;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.Tags;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -29,23 +23,51 @@ import org.junit.jupiter.api.TestInstance;
 
 /**
  * {@link dev.convoy.types.io.RecordCodec} encodes tags and positions, so a changed tag or component
- * makes files and messages unreadable. This covers what a tagged type or an {@link Endpoint}
- * reaches. Two builds exchange plans during a rolling upgrade; those have a file of their own.
+ * makes files unreadable. This covers the records in files, logs and backups, and the handshake.
+ * Other messages and plans may change, because only nodes of one build serve together.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class StoredLayoutTest {
   private static final Path UNRELEASED_FILE = Path.of("src/test/resources/unreleased-layouts.txt");
-  private static final Path UNRELEASED_PLAN_FILE =
-      UNRELEASED_FILE.resolveSibling("unreleased-plan-layouts.txt");
-  private static final Set<String> PLAN_PACKAGES =
-      Set.of("dev.convoy.plan.node", "dev.convoy.plan.expression");
 
-  /** The records that messages carry as bytes. */
-  private static final List<String> PLAN_PAYLOAD_NAMES =
+  /** The types that are decoded from stored bytes. Add the record of each new kind of file. */
+  private static final List<String> ROOT_TYPE_NAMES =
       List.of(
-          "dev.convoy.distributed.worker.AttemptStart$Program",
-          "dev.convoy.distributed.cache.InputChecker$Inputs",
-          "dev.convoy.server.statement.RemotePlan");
+          "cluster.membership.Evidence",
+          "cluster.metadata.EncodedStatistics$Columns",
+          "cluster.metadata.Lineage$Image",
+          "cluster.metadata.MetadataCheckpoint$Image",
+          "cluster.metadata.MetadataCommand",
+          "cluster.migration.ShardLogs",
+          "cluster.migration.SuccessorFiles$StoredSuccessors",
+          "cluster.migration.catalog.LegacyAccessList",
+          "cluster.migration.catalog.LegacyProperties$DefaultSettings",
+          "cluster.migration.catalog.LegacyProperties$Format1Role",
+          "cluster.migration.catalog.LegacyProperties$Format2Role",
+          "cluster.migration.catalog.LegacyRepairs$PendingRewrites",
+          "cluster.migration.catalog.LegacyRetainedSnapshot",
+          "cluster.migration.shard.LegacyShardLog$ShardEntry",
+          "cluster.node.MarkFile$SavedMark",
+          "cluster.node.NodeDirectory$Identity",
+          "cluster.raft.CleanShutdown",
+          "cluster.raft.ReplicaStatus$Successors",
+          "cluster.raft.SharedLogFile$Block",
+          "cluster.raft.SnapshotIdentity$Identity",
+          "cluster.raft.SyncRecordFile$Content",
+          "cluster.schema.RetainedSnapshot$State",
+          "cluster.shard.EntryGroup",
+          "cluster.shard.ShardEntry",
+          "repository.BackupCatalog",
+          "repository.BackupDescriptor",
+          "repository.ShardManifest",
+          "server.security.AdministratorPassword$SavedPassword",
+          "server.warmup.RecentQueries$Content",
+          "storage.checkpoint.ManifestEntry",
+          "storage.migration.LegacyManifestEntry",
+          "storage.migration.Manifest",
+          "transport.Frame$Hello",
+          "transport.Frame$Refusal",
+          "transport.ProcessTable");
 
   /** Never change or remove one of these. A release moves the unreleased layouts here. */
   private final List<String> releasedLayouts =
@@ -54,33 +76,11 @@ class StoredLayoutTest {
   private final Set<Class<?>> visitedTypes = new HashSet<>();
   private final Set<String> layouts = new TreeSet<>();
 
-  private final Set<Class<?>> deferredPlanTypes = new HashSet<>();
-  private boolean visitsPlans;
-  private Set<Class<?>> nonPlanTypes;
-  private Set<String> nonPlanLayouts;
-
   @BeforeAll
   void collectLayouts() throws ClassNotFoundException {
-    for (JavaClass imported :
-        new ClassFileImporter()
-            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .importPackages("dev.convoy")) {
-      if (imported.isAnnotatedWith(Tag.class)) {
-        var _ = visitType(imported.reflect());
-      }
-      for (Field field : imported.reflect().getDeclaredFields()) {
-        if (isEndpoint(field.getType())) {
-          var _ = visitType(field.getGenericType());
-        }
-      }
+    for (String name : ROOT_TYPE_NAMES) {
+      var _ = visitType(Class.forName("dev.convoy." + name));
     }
-    nonPlanTypes = Set.copyOf(visitedTypes);
-    nonPlanLayouts = Set.copyOf(layouts);
-    visitsPlans = true;
-    for (String name : PLAN_PAYLOAD_NAMES) {
-      deferredPlanTypes.add(Class.forName(name));
-    }
-    deferredPlanTypes.forEach(this::visitType);
   }
 
   @Test
@@ -92,25 +92,20 @@ class StoredLayoutTest {
 
   @Test
   void listsEveryUnreleasedLayout() throws IOException {
-    assertUnreleasedLayouts(UNRELEASED_FILE, nonPlanLayouts);
-    assertUnreleasedLayouts(UNRELEASED_PLAN_FILE, Sets.difference(layouts, nonPlanLayouts));
-  }
-
-  private void assertUnreleasedLayouts(Path file, Set<String> actualLayouts) throws IOException {
     List<String> unreleased =
-        actualLayouts.stream().filter(line -> !releasedLayouts.contains(line)).sorted().toList();
+        layouts.stream().filter(line -> !releasedLayouts.contains(line)).toList();
     if (System.getProperty("golden.update") != null) {
-      Files.write(file, unreleased);
+      Files.write(UNRELEASED_FILE, unreleased);
     }
     assertThat(unreleased)
         .as("run with -Dgolden.update, and review the diff")
-        .containsExactlyElementsOf(Files.readAllLines(file));
+        .containsExactlyElementsOf(Files.readAllLines(UNRELEASED_FILE));
   }
 
   @Test
-  void findsAnExplicitTagOnEveryEncodedType() {
+  void findsAnExplicitTagOnEveryStoredType() {
     List<String> untaggedNames =
-        nonPlanTypes.stream()
+        visitedTypes.stream()
             .filter(
                 type ->
                     (type.isRecord() || type.isEnum() || type.isInterface())
@@ -118,14 +113,6 @@ class StoredLayoutTest {
             .map(Class::getName)
             .toList();
     assertThat(untaggedNames).withFailMessage("types without @Tag: %s", untaggedNames).isEmpty();
-  }
-
-  /** A record that wraps an endpoint has the types of its messages as its own type arguments. */
-  private static boolean isEndpoint(Class<?> type) {
-    return type == Endpoint.class
-        || (type.isRecord()
-            && Stream.of(type.getRecordComponents())
-                .anyMatch(component -> component.getType() == Endpoint.class));
   }
 
   /** Records the layouts that {@code type} reaches, and returns its name. */
@@ -138,10 +125,6 @@ class StoredLayoutTest {
       return type.getTypeName();
     }
     String name = Tags.getTag(rawType);
-    if (!visitsPlans && PLAN_PACKAGES.contains(rawType.getPackageName())) {
-      deferredPlanTypes.add(rawType);
-      return name;
-    }
     if (!visitedTypes.add(rawType)) {
       return name;
     }

@@ -6,7 +6,6 @@ import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Membership;
-import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,11 +41,6 @@ public abstract class LocalMembership implements Membership {
   @Override
   public long getClusterId() {
     return history.getKnowledge().clusterId();
-  }
-
-  @Override
-  public ClusterVersion getClusterVersion() {
-    return history.getClusterVersion();
   }
 
   @Override

@@ -32,8 +32,8 @@ final class OpeningCommands {
             && known.hasNewerShardMapThan(topology)
             && hasSurvivingShard(known, topology, knowledge);
     List<MetadataCommand> commands = new ArrayList<>();
-    // A lost entry may have raised the version. Version 4 waits for no finalization, since no
-    // earlier build can run beside this one.
+    // A lost entry may have raised the version. A version below MIN_SUPPORTED waits for no
+    // finalization, since no build that serves at it can run beside this one.
     ClusterVersion minVersion =
         topology == null && known.version() == 0
             ? ClusterVersion.LATEST

@@ -58,6 +58,7 @@ import dev.convoy.transport.ProcessTable;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -156,7 +157,8 @@ public final class ClusterNode implements Cluster {
     markFile = new MarkFile(syncRecordFile, history);
     // A metadata member reports its sync record instead, which confirm-disks --force can override.
     if (!host.hasFiles(Topology.METADATA_GROUP_ID)) {
-      markFile.restoreMark(directory.getFormatVersion(), savedProcesses.processes().get(nodeId));
+      markFile.restoreMark(
+          directory.getOpenedFormatVersion(), savedProcesses.processes().get(nodeId));
     }
     metadataService =
         new MetadataService(
@@ -313,7 +315,7 @@ public final class ClusterNode implements Cluster {
           shardService.checkReservations();
         });
     threads.repeat("mark", TICK, markFile::saveMark);
-    threads.repeat("format", TICK, () -> directory.raiseFormatVersion(history.getClusterVersion()));
+    threads.repeat("format", TICK, this::updateFormatVersion);
     threads.repeat(
         "placement",
         TICK,
@@ -374,6 +376,15 @@ public final class ClusterNode implements Cluster {
         "statistics",
         STATISTICS_INTERVAL,
         state -> statistics.analyzeStaleTables(state.listStaleTables()));
+  }
+
+  private void updateFormatVersion() {
+    directory.raiseFormatVersion(history.getClusterVersion());
+    if (!directory.getOpenedFormatVersion().isAtLeast(ClusterVersion.MIN_SUPPORTED)
+        && getState() == NodeState.UP) {
+      markFile.saveMark();
+      directory.completeUpgrade();
+    }
   }
 
   private void repeatOnMetadataLeader(

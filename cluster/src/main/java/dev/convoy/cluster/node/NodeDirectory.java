@@ -40,11 +40,12 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data directory. It belongs to one node id and to one process at a time. */
 public final class NodeDirectory implements AutoCloseable {
-  /** The format to which a start converts. It then follows the cluster version. */
-  private static final int MIN_FORMAT_VERSION = ClusterVersion.V4.number();
-
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
   private static final String IDENTITY_FILE = "identity";
+
+  /** The identity from before an upgrade, until the node has read the files of that format. */
+  private static final String PREVIOUS_IDENTITY_FILE = "previous-identity";
+
   private static final String CLUSTER_ID_FILE = "cluster-id";
   private static final String REPLICA_DIRECTORY = "replicas";
 
@@ -55,6 +56,7 @@ public final class NodeDirectory implements AutoCloseable {
   private volatile long savedTopologyVersion;
   private long savedClusterId;
   private Identity identity;
+  private final ClusterVersion openedFormatVersion;
   private volatile Evidence savedEvidence = Evidence.NONE;
 
   @Tag("Identity")
@@ -73,7 +75,13 @@ public final class NodeDirectory implements AutoCloseable {
       if (lockChannel.tryLock() == null) {
         throw new IOException("another process is using it");
       }
-      identity = checkIdentity(new Identity(MIN_FORMAT_VERSION, nodeId), assignment);
+      identity =
+          checkIdentity(new Identity(ClusterVersion.MIN_SUPPORTED.number(), nodeId), assignment);
+      openedFormatVersion =
+          new ClusterVersion(
+              readIdentity(directory.resolve(PREVIOUS_IDENTITY_FILE))
+                  .orElse(identity)
+                  .formatVersion());
     } catch (IOException | OverlappingFileLockException e) {
       lockChannel.close();
       throw new IOException(Objects.requireNonNullElse(e.getMessage(), "it is already open"), e);
@@ -83,8 +91,7 @@ public final class NodeDirectory implements AutoCloseable {
   private Identity checkIdentity(Identity expected, @Nullable ClusterIdAssignment assignment)
       throws IOException {
     Path file = directory.resolve(IDENTITY_FILE);
-    Optional<Identity> found =
-        DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, Identity.class));
+    Optional<Identity> found = readIdentity(file);
     if (found.isPresent() && found.get().formatVersion() > ClusterVersion.LATEST.number()) {
       throw new IOException(
           "it has format version "
@@ -101,11 +108,38 @@ public final class NodeDirectory implements AutoCloseable {
       if (found.get().formatVersion() >= expected.formatVersion()) {
         return found.get();
       }
-      UnsendableEntries.removeFrom(getReplicaDirectory(), expected.nodeId());
+      if (found.get().formatVersion() < ClusterVersion.V4.number()) {
+        UnsendableEntries.removeFrom(getReplicaDirectory(), expected.nodeId());
+      }
+      DurableFiles.writeFile(
+          directory.resolve(PREVIOUS_IDENTITY_FILE), RecordCodec.encode(found.get()));
     }
-    SuccessorFiles.convertFiles(getReplicaDirectory());
+    if (found.isEmpty() || found.get().formatVersion() < ClusterVersion.V4.number()) {
+      SuccessorFiles.convertFiles(getReplicaDirectory());
+    }
     DurableFiles.writeFile(file, RecordCodec.encode(expected));
     return expected;
+  }
+
+  private static Optional<Identity> readIdentity(Path file) throws IOException {
+    return DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, Identity.class));
+  }
+
+  /** Returns the lowest format that the files may have had when this process opened them. */
+  ClusterVersion getOpenedFormatVersion() {
+    return openedFormatVersion;
+  }
+
+  /** Call once the node is up, and has thus replayed its shared log and saved its mark. */
+  synchronized void completeUpgrade() {
+    Path file = directory.resolve(PREVIOUS_IDENTITY_FILE);
+    try {
+      if (lockChannel.isOpen() && Files.deleteIfExists(file)) {
+        DurableFiles.syncPath(directory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   synchronized ClusterVersion getFormatVersion() {

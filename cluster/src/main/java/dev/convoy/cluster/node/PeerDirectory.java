@@ -20,6 +20,7 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -132,6 +133,11 @@ final class PeerDirectory extends LocalMembership {
                           return reply;
                         }))
         .thenApply(Map::keySet);
+  }
+
+  @Override
+  public ClusterVersion getOpenedFormatVersion() {
+    return directory.getOpenedFormatVersion();
   }
 
   @Override

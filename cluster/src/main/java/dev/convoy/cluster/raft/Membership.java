@@ -17,8 +17,8 @@ public interface Membership {
   /** Returns 0 until this node has heard of a cluster. */
   long getClusterId();
 
-  /** Returns the highest version that the cluster is known to have had. */
-  ClusterVersion getClusterVersion();
+  /** Returns the lowest format that this node's files may have had when the process started. */
+  ClusterVersion getOpenedFormatVersion();
 
   /** Returns the random id of this process. */
   long getIncarnation();

@@ -8,7 +8,6 @@ import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.File;
 import java.io.IOException;
@@ -89,7 +88,7 @@ public final class RaftHost implements AutoCloseable {
     this.electionTimeout = electionTimeout;
     this.executor = executor;
     Executor diskExecutor = new ElasticExecutor("raft-disk", DISK_THREAD_COUNT);
-    sharedLog = new SharedLog(directory, membership.getClusterVersion(), diskExecutor);
+    sharedLog = new SharedLog(directory, membership.getOpenedFormatVersion(), diskExecutor);
     shardThreads =
         new GroupThreads(
             new LogWriter("raft-log", sharedLog, diskExecutor),
@@ -328,9 +327,9 @@ public final class RaftHost implements AutoCloseable {
         .orElse(status);
   }
 
-  /** Call before an applied entry is acknowledged. Release 0.3.0 cannot read such a record. */
+  /** Call before an applied entry is acknowledged. */
   void recordCommit(int groupId, LogPosition position) {
-    if (groupId < 0 && membership.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+    if (groupId < 0) {
       syncRecordFile.recordCommit(position);
     }
   }

@@ -44,12 +44,12 @@ final class SharedLog {
   /**
    * The first {@link #checkpoint} replays what an earlier process has left in {@code directory}.
    *
-   * @param clusterVersion the version at the start of this process, which tells whether the earlier
-   *     one can have run release 0.3.0
+   * @param formatVersion that of the directory at the start of this process, which tells whether
+   *     the earlier one can have run release 0.3.0
    */
-  SharedLog(Path directory, ClusterVersion clusterVersion, Executor executor) {
+  SharedLog(Path directory, ClusterVersion formatVersion, Executor executor) {
     this.directory = directory;
-    mayFollowRollback = !clusterVersion.isAtLeast(ClusterVersion.V5);
+    mayFollowRollback = !formatVersion.isAtLeast(ClusterVersion.V5);
     this.executor = executor;
     activeFile = new SharedLogFile(directory, "shared-log-0");
     previousFile = new SharedLogFile(directory, "shared-log-1");

@@ -11,14 +11,12 @@ import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.Role;
-import dev.convoy.cluster.metadata.OldLeaderStatus;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceOptions;
-import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -30,9 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,21 +92,6 @@ final class AcceptedMetadataLossTest {
     assertThat(readClusterVersion()).isEqualTo(ClusterVersion.LATEST);
   }
 
-  @Test
-  void keepsTheClusterVersionAfterLossOfTheFinalization() throws IOException {
-    cluster.resetToClusterVersion4();
-    cluster.stop(1);
-    cluster.backUpDisk(1);
-    cluster.start(1);
-    cluster.waitUntilUp();
-    waitUntil(
-        "the upgrade is finalized",
-        () -> catchThrowable(cluster.getNode(2)::finalizeUpgrade) == null);
-    loseMetadata();
-
-    assertThat(readClusterVersion()).isEqualTo(ClusterVersion.LATEST);
-  }
-
   private ClusterVersion readClusterVersion() {
     try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
       return snapshot.getClusterVersion();
@@ -129,35 +110,8 @@ final class AcceptedMetadataLossTest {
     }
   }
 
-  /** The last two checks are open bugs. They share the costly return to cluster version 4. */
   @Test
-  void readsThePositionOfASequenceForABackupBeforeFinalization() throws Exception {
-    AtomicBoolean isLeaderOld = new AtomicBoolean();
-    cluster.decorateTransports(
-        transport -> OldLeaderStatus.decorateTransport(transport, isLeaderOld::get));
-    cluster.resetToClusterVersion4();
-    RelationDescriptor.Sequence sequence = createSequence();
-    Sequences sequences = cluster.getNode(2).getSequences();
-    sequences.setPosition(sequence, new SequencePosition(7, true), () -> {});
-    try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
-      LongSupplier reader =
-          () -> sequences.readFurthestPosition(sequence, snapshot, () -> {}).lastValue();
-      assertThat(reader.getAsLong()).isEqualTo(7);
-      sequences.setPosition(sequence, new SequencePosition(1, true), () -> {});
-      KnownIssues.expectFailure("runbook-8", () -> assertThat(reader.getAsLong()).isEqualTo(7));
-
-      isLeaderOld.set(true);
-      Throwable failure = catchThrowable(reader::getAsLong);
-      if (failure != null) {
-        assertThat(failure).hasMessageContaining("upgrade the metadata members first");
-      }
-      KnownIssues.expectFailure("erasure-4", () -> assertThat(failure).isNull());
-    }
-  }
-
-  @Test
-  void readsNoUncertainPositionOfSequenceBeforeFinalization() throws IOException {
-    cluster.resetToClusterVersion4();
+  void readsNoUncertainPositionOfSequence() throws IOException {
     RelationDescriptor.Sequence sequence = createSequence();
     Sequences sequences = cluster.getNode(2).getSequences();
     assertThat(sequences.readCertainPosition(sequence, () -> {}).lastValue()).isEqualTo(1);

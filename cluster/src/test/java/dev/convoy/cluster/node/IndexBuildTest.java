@@ -2,35 +2,20 @@ package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Stopwatch;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
-import dev.convoy.cluster.gateway.Gateway;
-import dev.convoy.cluster.index.RemoteScan;
-import dev.convoy.cluster.metadata.MetadataSnapshot;
-import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.plan.expression.Cast;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.expression.Expression;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
-import org.assertj.core.extractor.Extractors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,49 +53,6 @@ final class IndexBuildTest {
             .isEqualTo(LongStream.range(0, ROW_COUNT).toArray());
       }
     }
-  }
-
-  /** A node of release 0.3.0 sends such a scan for a build or a resharding. */
-  @Test
-  void defersAScanWithAChangedOperationUntilFinalization(@TempDir Path directory) throws Exception {
-    try (TestCluster cluster = RestoredClusterTest.startSeparateNodes(directory)) {
-      cluster.resetToClusterVersion4();
-      Accounts accounts = Accounts.create(cluster, "accounts");
-      accounts.commitInsert(1, 0, 20);
-      CompletableFuture<Long> deferredCount = countMatches(accounts, "[[:upper:]]|.");
-      assertThat(countMatches(accounts, ".").join()).isEqualTo(20);
-      assertThatThrownBy(() -> deferredCount.get(500, TimeUnit.MILLISECONDS))
-          .isInstanceOfAny(TimeoutException.class, ExecutionException.class);
-
-      TestCluster.waitUntil(
-          "the upgrade is finalized",
-          () -> catchThrowable(cluster.getNode(1)::finalizeUpgrade) == null);
-      assertThat(countMatches(accounts, "[[:upper:]]|.").join()).isEqualTo(20);
-    }
-  }
-
-  private static CompletableFuture<Long> countMatches(Accounts accounts, String pattern) {
-    ClusterNode node = accounts.cluster().getNode(1);
-    Gateway gateway = (Gateway) Extractors.byName("gateway").apply(node);
-    MetadataSnapshot metadata = gateway.readMetadata().join();
-    Expression filter =
-        SlowPredicate.createCall(
-            "~",
-            new Cast(RemoteScan.createColumn(accounts.table(), 0), SqlType.TEXT, true),
-            new Constant(SqlType.TEXT, pattern));
-    return CompletableFuture.supplyAsync(
-        () -> {
-          LongAdder rowCount = new LongAdder();
-          for (int groupId : metadata.shardMap().listGroupIds()) {
-            ReadToken token = metadata.createReadToken(groupId);
-            node.getScans()
-                .startScan(
-                    new RemoteScan(groupId, token, accounts.table(), List.of(0), filter, null))
-                .readRows(rows -> rowCount.add(rows.getRowCount()));
-          }
-          return rowCount.sum();
-        },
-        Thread::startVirtualThread);
   }
 
   @Test

@@ -20,7 +20,7 @@ import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The gateway, node 3, hears from no node but the metadata leader while the reply to its commit is
@@ -37,9 +37,9 @@ final class LateCommitReplyTest {
   private volatile boolean isCutOff;
 
   @ParameterizedTest
-  @CsvSource({"true, true", "false, true", "true, false", "false, false"})
-  void reportsTheCommitUnlessLossWasAccepted(
-      boolean isDiskErased, boolean isFinalized, @TempDir Path directory) throws Exception {
+  @ValueSource(booleans = {true, false})
+  void reportsTheCommitUnlessLossWasAccepted(boolean isDiskErased, @TempDir Path directory)
+      throws Exception {
     try (TestCluster cluster =
         new TestCluster(
             directory,
@@ -48,9 +48,7 @@ final class LateCommitReplyTest {
             1,
             Duration.ofHours(1),
             id -> id == GATEWAY_ID ? List.of() : TestCluster.listSeparateRoles(id))) {
-      if (!isFinalized) {
-        cluster.resetToClusterVersion4();
-      }
+
       Accounts accounts = Accounts.create(cluster, "accounts");
       cluster.decorateTransports(this::decorateGateway);
       cluster.start(GATEWAY_ID);

@@ -26,7 +26,7 @@ final class NodeDirectoryTest {
     assertThatThrownBy(() -> openDirectory(8)).hasMessageContaining("node 7");
     assertThat(readIdentity()).isEqualTo(new Identity(1, 7));
     openDirectory(7).close();
-    assertThat(readIdentity()).isEqualTo(new Identity(4, 7));
+    assertThat(readIdentity()).isEqualTo(new Identity(ClusterVersion.MIN_SUPPORTED.number(), 7));
   }
 
   @Test

@@ -26,8 +26,6 @@ import java.util.stream.LongStream;
 import org.assertj.core.extractor.Extractors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses and elections during and after a resharding. Node 1 is the metadata group. */
 final class ReshardingFaultTest {
@@ -35,13 +33,10 @@ final class ReshardingFaultTest {
 
   @TempDir Path directory;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void recoversTheRetiredShardsAfterLossOfNewShard(boolean isFinalized) throws IOException {
+  @Test
+  void recoversTheRetiredShardsAfterLossOfNewShard() throws IOException {
     try (TestCluster cluster = startCluster(3, 1)) {
-      if (!isFinalized) {
-        cluster.resetToClusterVersion4();
-      }
+
       createAccounts(cluster);
       int survivorId = getMemberId(cluster, 0);
       cluster.getNode(1).getRetainedSnapshots().retainSnapshot(7);
@@ -54,13 +49,10 @@ final class ReshardingFaultTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void recoversTheTargetShardsAfterLossOfSourceShard(boolean isFinalized) throws IOException {
+  @Test
+  void recoversTheTargetShardsAfterLossOfSourceShard() throws IOException {
     try (TestCluster cluster = startCluster(3, 1)) {
-      if (!isFinalized) {
-        cluster.resetToClusterVersion4();
-      }
+
       Accounts accounts = createAccounts(cluster);
       var _ = startBlockedResharding(cluster, 2);
       int nextGroupId = getTopology(cluster, 1).getLayout().computeNextGroupId();

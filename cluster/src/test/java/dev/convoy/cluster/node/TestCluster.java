@@ -341,30 +341,6 @@ final class TestCluster implements AutoCloseable {
     waitUntilUp();
   }
 
-  /**
-   * Erases the only metadata member, node 1, and lowers the format of the other directories. The
-   * new log starts at the cluster version of release 0.3.0, in a new era. A shard that has logged a
-   * write keeps the later version.
-   */
-  void resetToClusterVersion4() throws IOException {
-    int[] nodeIds = members.keySet().stream().mapToInt(Integer::intValue).toArray();
-    stop(nodeIds);
-    for (int nodeId : nodeIds) {
-      writeFormat4Identity(nodeId);
-    }
-    eraseDisk(1);
-    start(nodeIds);
-    acceptDataLoss(1);
-    var _ = LossResult.awaitRecovery(this);
-    try (Snapshot snapshot = getNode(1).acquireSnapshot()) {
-      assertThat(snapshot.getClusterVersion()).isEqualTo(ClusterVersion.V4);
-    }
-    for (int nodeId : nodeIds) {
-      assertThat(readFormatVersion(getDirectory(nodeId).resolve("identity")))
-          .isEqualTo(ClusterVersion.V4.number());
-    }
-  }
-
   void writeFormat4Identity(int nodeId) throws IOException {
     DurableFiles.writeFile(
         getDirectory(nodeId).resolve("identity"),

@@ -69,7 +69,7 @@ final class IsolatedFollower implements AutoCloseable {
               case "getLocalNodeId" -> 2;
               case "getIncarnation" -> 1L;
               case "isFirstProcess" -> true;
-              case "getClusterVersion" -> ClusterVersion.LATEST;
+              case "getOpenedFormatVersion" -> ClusterVersion.LATEST;
               case "listMemberIds", "listTargetIds" -> List.of(1, 2, 3);
               case "getRetiredIds" -> Set.of();
               case "getStoredPositions" -> Map.of();

@@ -116,7 +116,7 @@ final class UpgradedShardTest {
     applyEntry(replayed, LOADED, createDelete(FIRST, 1));
     reloadState(replayed);
     applyEntry(replayed, Resolution.NONE, createDelete(SECOND, 2));
-    assertThat(replayed.getStore().getClusterVersion()).isEqualTo(ClusterVersion.V4);
+    assertThat(replayed.getStore().getClusterVersion()).isEqualTo(ClusterVersion.MIN_SUPPORTED);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Poll;
 import dev.convoy.cluster.raft.ReplicaStatus;
+import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -44,6 +45,11 @@ final class ModelMembership extends LocalMembership {
       exchange.mergePeerState(peerId, peer.get().exchange.createPeerState(process.nodeId));
     }
     return peer.isPresent();
+  }
+
+  @Override
+  public ClusterVersion getOpenedFormatVersion() {
+    return ClusterVersion.LATEST;
   }
 
   @Override

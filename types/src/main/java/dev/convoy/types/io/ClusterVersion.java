@@ -23,9 +23,9 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   public static final ClusterVersion V6 = new ClusterVersion(6);
 
   /** The lowest version at which this build serves. It only replays the entries of lower ones. */
-  public static final ClusterVersion MIN_SUPPORTED = V4;
+  public static final ClusterVersion MIN_SUPPORTED = V6;
 
-  public static final ClusterVersion LATEST = V5;
+  public static final ClusterVersion LATEST = V6;
 
   public boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The backups of a cluster that still has the cluster version of release 0.3.0. */
-final class UnfinalizedBackupTest {
+/** The backups of a cluster that was upgraded from release 0.3.0. */
+final class UpgradedBackupTest {
   private static TestCluster cluster;
   private static SqlClient client;
 
@@ -22,7 +22,7 @@ final class UnfinalizedBackupTest {
     cluster = new TestCluster(1, FormatFixture.SHARD_COUNT);
     FormatFixture.FORMAT_4.startStoredNode(cluster);
     client = cluster.connectAs(1, "convoy");
-    assertThat(client.queryValue("SHOW convoy.cluster_version")).isEqualTo("4");
+    assertThat(client.queryValue("SHOW convoy.cluster_version")).isEqualTo("6");
   }
 
   @AfterAll
@@ -39,7 +39,7 @@ final class UnfinalizedBackupTest {
       reader.execute("SELECT convoy_retain_snapshot(1); SET convoy.snapshot_id = 1");
       assertThat(reader.queryValue(query)).endsWith(", 1, true)");
       client.execute("DROP TABLE bills");
-      assertThat(reader.assertFails("40001", query)).contains("bills_id_seq");
+      assertThat(reader.queryValue(query)).endsWith(", 1, true)");
       reader.execute("SET convoy.snapshot_id = 0");
       reader.execute("SELECT convoy_release_snapshot(1)");
       reader.execute("BEGIN; CREATE TABLE bills (id serial)");
@@ -48,13 +48,8 @@ final class UnfinalizedBackupTest {
   }
 
   @Test
-  void marksNoTableOfALogicalRestore(@TempDir Path directory) throws SQLException {
+  void restoresATableFromALogicalBackup(@TempDir Path directory) throws SQLException {
     client.execute("CREATE TABLE parcels AS SELECT 1 AS id");
-    try (SqlClient marker = cluster.connectAs(1, "convoy")) {
-      marker.execute("SET convoy.restore_mode = mark");
-      assertThat(marker.assertFails("55000", "COPY parcels FROM STDIN"))
-          .contains("finalize-upgrade");
-    }
     FormatFixture.runCommand(cluster, "backup", "--directory=" + directory);
     client.execute("DROP TABLE parcels");
     FormatFixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=parcels");

@@ -1,0 +1,20 @@
+-- Release 0.3.1 (2d9d8493) ran this on references.zip, at cluster version 4, and was killed. unfinalized.zip is its data directory.
+SET search_path = app;
+CREATE VIEW late_scores AS SELECT score(0), 'app'::regnamespace;
+CREATE DOMAIN other.code AS varchar(1);
+CREATE FUNCTION other.format_code(other.code) RETURNS text RETURN $1;
+CREATE VIEW other.codes AS SELECT other.format_code('ab'::text);
+CREATE TABLE other.tags AS SELECT 'a'::text AS name;
+CREATE FUNCTION other.list_tags() RETURNS SETOF other.tags STABLE LANGUAGE sql AS 'TABLE other.tags';
+CREATE VIEW other.all_tags AS SELECT to_jsonb(t) FROM other.list_tags() t;
+CREATE FUNCTION other.to_upper(text) RETURNS text RETURN upper($1);
+SET convoy.keep_argument_collation = on;
+CREATE DOMAIN other.city AS text COLLATE "C.utf8" CHECK (VALUE ~ '^[[:alpha:]]+$');
+RESET convoy.keep_argument_collation;
+CREATE TABLE other.lanes AS SELECT 1 AS origin, 2 AS destination;
+CREATE FUNCTION other.list_lanes() RETURNS SETOF other.lanes STABLE LANGUAGE sql AS 'SELECT * FROM other.lanes';
+RESET search_path;
+CREATE TABLE ports AS SELECT 'Oslo'::text AS name;
+CREATE FUNCTION list_ports() RETURNS SETOF ports STABLE LANGUAGE sql AS 'TABLE ports';
+CREATE VIEW port_rows AS SELECT to_jsonb(port.*) AS port FROM list_ports() AS port;
+CREATE VIEW number_rows AS SELECT row_to_json(n.*)::text FROM generate_series(1, 1) AS n;
