@@ -49,6 +49,6 @@ final class KnownUpgradeIssueTest {
     FormatFixture.runCommand(cluster, "restore", "--directory=" + directory, "--table=lanes");
     List<String> names =
         client.queryRows("SELECT conname FROM pg_constraint WHERE conrelid = 'lanes'::regclass");
-assertThat(names).containsExactly("depots");
+    assertThat(names).containsExactly("depots");
   }
 }
