@@ -6,13 +6,11 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One committed state of all shards. Its row versions are retained until it is closed. */
 public interface Snapshot extends AutoCloseable {
@@ -49,11 +47,10 @@ public interface Snapshot extends AutoCloseable {
   boolean hasOwnWrites();
 
   /**
-   * Waits until the {@linkplain Transaction#setUsesBackgroundWrites background writes} of the
-   * earlier statements have reached {@code shardIndexes}, or all shards if that is null. A scan
-   * that lacks one fails with 40001.
+   * Flushes the {@linkplain Transaction#bufferWrites buffered writes} of the earlier statements.
+   * Call it on the transaction's thread, before {@link #getReadToken}.
    */
-  void awaitOwnWrites(@Nullable Collection<Integer> shardIndexes, boolean includesIndexes);
+  void awaitOwnWrites();
 
   /** Returns the version of the last commit that changed the rows of {@code tableId}. */
   long getTableVersion(long tableId);

@@ -10,7 +10,6 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
@@ -20,16 +19,16 @@ import org.jspecify.annotations.Nullable;
  * Atomic writes and schema changes. {@link #insertRows} and {@link #deleteRows} may be called from
  * several threads at once; no other method may run concurrently with them.
  *
- * <p>Writes are buffered, so a constraint violation (23505) or a conflict (40001) may be thrown by
- * any later call. After a failure only {@link #rollbackToSavepoint} and {@link #close} are valid.
- * An autocommit statement that fails with 40001 has stored nothing, and may be run again in a new
- * transaction.
+ * <p>Writes are sent later, so a constraint violation (23505) or a conflict (40001) may be thrown
+ * by any later call. After a failure only {@link #rollbackToSavepoint} and {@link #close} are
+ * valid. An autocommit statement that fails with 40001 has stored nothing, and may be run again in
+ * a new transaction.
  */
 public interface Transaction extends AutoCloseable {
 
   /**
-   * Starts a statement: flushes the earlier writes, and returns a snapshot that includes them and
-   * the earlier schema changes, but not the writes that follow. The caller closes it.
+   * Starts a statement: returns a snapshot that includes the earlier writes and the earlier schema
+   * changes, but not the writes that follow. The caller closes it.
    */
   Snapshot acquireSnapshot();
 
@@ -63,11 +62,11 @@ public interface Transaction extends AutoCloseable {
   void updateRows(TableDescriptor table, Batch addresses, Batch newRows);
 
   /**
-   * Sets whether small writes may finish in the background, which pays if another statement
-   * follows. {@link #flush} then waits only for their checks. Readers must call {@link
-   * Snapshot#awaitOwnWrites}.
+   * Ends the current statement's writes, for a transaction in which more statements follow. Those
+   * whose rows are locked stay in the <em>write buffer</em>, and the others are prepared. A failure
+   * of a buffered write aborts the transaction, whatever its savepoints.
    */
-  void setUsesBackgroundWrites(boolean isEnabled);
+  void bufferWrites();
 
   /**
    * Stores small writes as segments before they would exceed a shard's limit, which raises 54000.
@@ -186,7 +185,7 @@ public interface Transaction extends AutoCloseable {
   }
 
   /**
-   * Flushes the earlier writes. The transaction does not retain the result, which needs no release.
+   * Ends the current statement. The transaction does not retain the result, which needs no release.
    */
   Savepoint createSavepoint();
 
@@ -220,17 +219,9 @@ public interface Transaction extends AutoCloseable {
   void advanceSnapshot(Snapshot snapshot);
 
   /**
-   * Sends the current statement's writes to {@code table}. After a conflict, it discards those of
-   * some shards and returns their indexes, so that the caller can repeat these rows in an
-   * {@linkplain #advanceSnapshot advanced snapshot}. If the writes cannot be discarded by shard, it
-   * returns none, and a conflict is thrown as usual.
-   */
-  BitSet prepareWrites(TableDescriptor table);
-
-  /**
    * Starts or ends the writes of statements that run out of order, which equal those in order only
-   * if they meet no other transaction. Meanwhile a locked row throws 40001 like a changed one,
-   * {@link #prepareWrites} discards nothing, and each new snapshot has the version of the last.
+   * if they meet no other transaction. Meanwhile a locked row throws 40001 like a changed one, and
+   * each new snapshot has the version of the last.
    */
   void setReordering(boolean isReordering);
 
@@ -249,7 +240,7 @@ public interface Transaction extends AutoCloseable {
   /** Discards everything but the table locks after the savepoint, which stays valid. */
   void rollbackToSavepoint(Savepoint savepoint);
 
-  /** As {@link #flush}, for a statement that will not run again. */
+  /** Waits until the writes of a statement that will not run again are buffered or prepared. */
   void finishStatement();
 
   /** Releases the later table locks. What was done under them must not be committed. */

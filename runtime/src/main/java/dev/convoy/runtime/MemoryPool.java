@@ -53,6 +53,10 @@ public final class MemoryPool {
         toBytes(MAX_BUFFER_PERCENTAGE));
   }
 
+  public boolean isBufferLimitExceeded() {
+    return bufferBytes.get() > getBufferLimitBytes();
+  }
+
   /** {@code byteCount} may be negative. */
   public void addBufferBytes(long byteCount) {
     bufferBytes.addAndGet(byteCount);

@@ -1,6 +1,5 @@
 package dev.convoy.storage;
 
-import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +20,6 @@ public record ReadSnapshot(
     int statementNumber,
     long writeFingerprint,
     @Nullable RowChanges changes) {
-  /**
-   * The writes to indexes are numbered from here. They change only the upper half of a fingerprint,
-   * so they may reach a shard later, also during a scan of a table.
-   */
-  public static final int FIRST_INDEX_WRITE_NUMBER = 1 << 30;
 
   public ReadSnapshot(
       long version,
@@ -42,17 +36,6 @@ public record ReadSnapshot(
   }
 
   public static long hashWriteNumber(int writeNumber) {
-    long hash = new SplittableRandom(writeNumber).nextLong();
-    return writeNumber >= FIRST_INDEX_WRITE_NUMBER ? hash << Integer.SIZE : hash;
-  }
-
-  /**
-   * Returns whether prepares with {@code fingerprint} are all that a scan of {@code table} must
-   * see.
-   */
-  public boolean matchesFingerprint(long fingerprint, TableDescriptor table) {
-    return table.isIndexStorage()
-        ? fingerprint == writeFingerprint
-        : (int) fingerprint == (int) writeFingerprint;
+    return new SplittableRandom(writeNumber).nextLong();
   }
 }

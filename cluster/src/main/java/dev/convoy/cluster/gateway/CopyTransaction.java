@@ -30,11 +30,13 @@ public final class CopyTransaction implements AutoCloseable {
     this.gateway = gateway;
     participants =
         new Participants(gateway, gateway.getLease().beginTransaction(), new LockWaits());
+    WriteMemory.Account memory = gateway.openWriteAccount();
     context =
         new WriteContext(
             gateway,
             participants,
-            gateway.openWriteAccount(),
+            new WriteBuffer(participants, gateway.getMetadataReader(), memory),
+            memory,
             new AtomicInteger(),
             () -> 1,
             metadata.withShardMap(target),

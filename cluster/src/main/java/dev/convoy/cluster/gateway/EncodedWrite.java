@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all.
  *
  * @param change the rows that the write adds to the totals of its statement
- * @param isPipelined whether the statement may end on the provisional reply of the leader
  */
 record EncodedWrite(
     TableDescriptor table,
@@ -29,7 +28,6 @@ record EncodedWrite(
     long[] checkedRowIds,
     boolean isDeleteOptional,
     LockSet locks,
-    boolean isPipelined,
     @Nullable DeletedRange deletedRange) {
   private static final int OVERHEAD_BYTES = 256;
 
@@ -49,19 +47,25 @@ record EncodedWrite(
         new long[0],
         false,
         new LockSet(table.tableId(), null),
-        false,
         range);
   }
 
   /**
    * Returns one write with the rows of {@code writes}, which commute, and with the numbers of the
-   * last.
+   * last. Returns {@code writes} if that needs another encoding, or a chunk.
    */
-  static EncodedWrite mergeIndexWrites(List<EncodedWrite> writes) {
+  static List<EncodedWrite> mergeWrites(List<EncodedWrite> writes) {
     EncodedWrite last = writes.getLast();
-    return writes.size() == 1
-        ? last
-        : new EncodedWrite(
+    if (writes.size() == 1
+        || !writes.stream()
+            .allMatch(
+                write -> write.table.equals(last.table) && RowLists.canConcatenate(write.payload))
+        || writes.stream().mapToLong(EncodedWrite::estimateBytes).sum()
+            > ShardCommand.MAX_CHUNK_BYTES) {
+      return writes;
+    }
+    return List.of(
+        new EncodedWrite(
             last.table,
             last.statementNumber,
             last.writeNumber,
@@ -70,9 +74,8 @@ record EncodedWrite(
             RowLists.concatenatePayloads(Lists.transform(writes, EncodedWrite::payload)),
             new long[0],
             writes.stream().anyMatch(EncodedWrite::isDeleteOptional),
-            new LockSet(last.table.tableId(), null),
-            false,
-            null);
+            LockSet.createUnion(Lists.transform(writes, EncodedWrite::locks)),
+            null));
   }
 
   long estimateBytes() {

@@ -26,7 +26,6 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.KeyLookupService;
-import dev.convoy.cluster.shard.ProvisionalReplies;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.runtime.MemoryPool;
@@ -64,7 +63,7 @@ public final class Gateway {
   private final DeadlockBreaker deadlockBreaker;
   private final LockClient lockClient;
   private final RowReservations reservations;
-  private final ProvisionalReplies provisionalReplies;
+
   private final LoadingCache<Long, WriteAdmission> admissionsByTableId =
       CacheBuilder.newBuilder()
           .expireAfterAccess(Duration.ofMinutes(1))
@@ -111,7 +110,7 @@ public final class Gateway {
             lease,
             lockTable,
             new PeerRouter(transport, nodeIds));
-    provisionalReplies = new ProvisionalReplies(transport);
+
     reservations = new RowReservations(transport, this);
   }
 
@@ -259,7 +258,7 @@ public final class Gateway {
 
   ShardChannel getChannel(int shardId) {
     return channels.computeIfAbsent(
-        shardId, _ -> new ShardChannel(shardId, shards, provisionalReplies, metadataReader));
+        shardId, _ -> new ShardChannel(shardId, shards, metadataReader));
   }
 
   long getClusterId() {

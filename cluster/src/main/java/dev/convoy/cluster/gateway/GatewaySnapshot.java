@@ -7,19 +7,15 @@ import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.shard.GroupReadToken;
 import dev.convoy.cluster.shard.KeyLookupService;
-import dev.convoy.cluster.shard.LockSet;
-import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.transport.WriteBatch;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.vector.VectorHasher;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +44,7 @@ final class GatewaySnapshot implements Snapshot {
   record OwnWrites(
       long privateVersion,
       Participants participants,
+      TransactionWrites writes,
       int statementNumber,
       Set<Long> tableIds,
       CatalogContents contents,
@@ -133,29 +130,31 @@ final class GatewaySnapshot implements Snapshot {
   @Override
   public byte[] getReadToken(int shardIndex) {
     int groupId = getShardMap().getGroupId(shardIndex);
-    ReadToken token =
-        ownWrites == null
-            ? metadata.createReadToken(groupId)
-            : ownWrites
-                .participants()
-                .createReadToken(metadata, groupId, ownWrites.statementNumber());
-    return RecordCodec.encode(new GroupReadToken(groupId, token));
+    if (ownWrites != null && !ownWrites.writes().isFlushedBefore(ownWrites.statementNumber())) {
+      throw new SqlException(
+          SqlState.INTERNAL_ERROR,
+          "statement "
+              + ownWrites.statementNumber()
+              + " reads shard "
+              + groupId
+              + " before the write buffer is flushed");
+    }
+    return RecordCodec.encode(createReadToken(groupId));
   }
 
   @Override
   public Map<Integer, CompletableFuture<Supplier<BatchSource>>> startLookups(
       TableDescriptor table, List<Integer> ordinals, Map<Integer, Batch> keysByShard) {
+    if (ownWrites != null) {
+      keysByShard.values().forEach(keys -> ownWrites.writes().prepareLookup(table, keys));
+    }
     Map<Integer, KeyLookupService.Lookup> lookups = new HashMap<>();
     keysByShard.forEach(
         (shardIndex, keys) -> {
           int groupId = getShardMap().getGroupId(shardIndex);
           lookups.put(
               shardIndex,
-              new KeyLookupService.Lookup(
-                  new GroupReadToken(groupId, createLookupToken(groupId, table, keys)),
-                  table,
-                  ordinals,
-                  keys));
+              new KeyLookupService.Lookup(createReadToken(groupId), table, ordinals, keys));
         });
     Map<Integer, CompletableFuture<Supplier<BatchSource>>> results = new TreeMap<>();
     new WriteBatch()
@@ -167,20 +166,14 @@ final class GatewaySnapshot implements Snapshot {
     return results;
   }
 
-  private ReadToken createLookupToken(int groupId, TableDescriptor table, Batch keys) {
-    if (ownWrites == null) {
-      return metadata.createReadToken(groupId);
-    }
-    long[] hashes = null;
-    if (table.shardKey() >= 0) {
-      hashes = new long[keys.getRowCount()];
-      VectorHasher.hashVector(keys.getVector(table.primaryKey().indexOf(table.shardKey())), hashes);
-      Arrays.sort(hashes);
-    }
-    return ownWrites
-        .participants()
-        .createLookupToken(
-            metadata, groupId, ownWrites.statementNumber(), new LockSet(table.tableId(), hashes));
+  private GroupReadToken createReadToken(int groupId) {
+    return new GroupReadToken(
+        groupId,
+        ownWrites == null
+            ? metadata.createReadToken(groupId)
+            : ownWrites
+                .participants()
+                .createReadToken(metadata, groupId, ownWrites.statementNumber()));
   }
 
   @Override
@@ -189,16 +182,9 @@ final class GatewaySnapshot implements Snapshot {
   }
 
   @Override
-  public void awaitOwnWrites(@Nullable Collection<Integer> shardIndexes, boolean includesIndexes) {
+  public void awaitOwnWrites() {
     if (ownWrites != null) {
-      ownWrites
-          .participants()
-          .awaitBackgroundWrites(
-              groupId ->
-                  shardIndexes == null
-                      || !getShardMap().containsGroup(groupId)
-                      || shardIndexes.contains(getShardMap().getShardIndex(groupId)),
-              includesIndexes);
+      ownWrites.writes().flushBuffer();
     }
   }
 

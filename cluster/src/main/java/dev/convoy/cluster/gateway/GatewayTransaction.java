@@ -19,7 +19,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,21 +50,20 @@ final class GatewayTransaction implements Transaction {
   private record SavedState(
       int statementNumber,
       int schemaChangeCount,
-      List<CommitRequest.TableChange> tableChanges,
+      boolean hasWrites,
       int lockCount,
       int removalCount)
       implements Savepoint {
     private static final long FIXED_BYTES = 256;
-    private static final long BYTES_PER_ENTRY = 64;
 
     @Override
     public long estimateBytes() {
-      return FIXED_BYTES + BYTES_PER_ENTRY * tableChanges.size();
+      return FIXED_BYTES;
     }
 
     @Override
     public boolean holdsLocks() {
-      return lockCount > 0 || !tableChanges.isEmpty();
+      return lockCount > 0 || hasWrites;
     }
   }
 
@@ -90,7 +88,7 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public Snapshot acquireSnapshot() {
-    flush();
+    writes.finishStatement();
     MetadataReader.PinnedMetadata pinned =
         context.getLockWaits().isReordering()
             ? startStatementInLastSnapshot()
@@ -127,6 +125,7 @@ final class GatewayTransaction implements Transaction {
     return new GatewaySnapshot.OwnWrites(
         -gateway.allocateIds(1),
         participants,
+        writes,
         context.getStatementNumber(),
         writes.getChangedTableIds(),
         schema.getSchema(),
@@ -166,8 +165,8 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public void setUsesBackgroundWrites(boolean isEnabled) {
-    writes.setUsesBackgroundWrites(isEnabled);
+  public void bufferWrites() {
+    writes.bufferWrites();
   }
 
   @Override
@@ -351,28 +350,21 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public BitSet prepareWrites(TableDescriptor table) {
-    LockWaits waits = context.getLockWaits();
-    BitSet discardedShards =
-        waits.canRestart() && !waits.isReordering() ? writes.prepareWrites(table) : new BitSet();
-    waits.recordPrepare(!discardedShards.isEmpty());
-    return discardedShards;
-  }
-
-  @Override
   public void setReordering(boolean isReordering) {
     context.getLockWaits().setReordering(isReordering);
   }
 
   @Override
   public void deferDuplicates() {
-    context.getParticipants().deferDuplicates();
+    context.getParticipants().getPostponedFailure().postponeDuplicates(() -> {});
   }
 
   @Override
   public void awaitUniqueKeysOnDuplicate(TableDescriptor table) {
-    deferDuplicates();
-    context.getParticipants().setDuplicateHandler(() -> writes.sendUniqueKeys(table));
+    context
+        .getParticipants()
+        .getPostponedFailure()
+        .postponeDuplicates(() -> writes.sendUniqueKeys(table));
   }
 
   @Override
@@ -392,15 +384,17 @@ final class GatewayTransaction implements Transaction {
     return new SavedState(
         context.getStatementNumber(),
         schema.getChangeCount(),
-        writes.listChanges(),
+        !writes.listChanges().isEmpty(),
         locks.getLockCount(),
         reads.getRemovalCount());
   }
 
   @Override
   public void finishStatement() {
-    flush();
-    context.findParticipants().ifPresent(Participants::finishStatement);
+    writes.finishStatement();
+    context
+        .findParticipants()
+        .ifPresent(participants -> participants.getPostponedFailure().reset());
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
   }
 
@@ -408,7 +402,7 @@ final class GatewayTransaction implements Transaction {
   public void rollbackToSavepoint(Savepoint target) {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
-    writes.rollBack(savepoint.statementNumber(), savepoint.tableChanges());
+    writes.rollBack(savepoint.statementNumber());
     context.getLockWaits().failAttempt();
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
     context.advanceStatementNumber();
@@ -424,7 +418,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public OptionalLong commit() {
     try {
-      finishStatement();
+      writes.flushForCommit();
       if (writes.listChanges().isEmpty() && schema.getChangeCount() == 0) {
         locks.requireLoggedLocks();
         commit.markEmpty();

@@ -75,22 +75,6 @@ final class IndexDeletes {
     rowCount += addresses.getRowCount();
   }
 
-  /** Requires that no row needs a lookup. */
-  void removeRows(long[] sortedIds) {
-    for (Map<Integer, LongVector> idsByShard : List.of(locatedIds, repeatedIds)) {
-      idsByShard.replaceAll(
-          (_, ids) -> {
-            LongVector kept = new LongVector(SqlType.BIGINT);
-            for (int row = 0; row < ids.getRowCount(); row++) {
-              if (Arrays.binarySearch(sortedIds, ids.getValues()[row]) < 0) {
-                kept.appendLong(ids.getValues()[row]);
-              }
-            }
-            return kept;
-          });
-    }
-  }
-
   long estimateBytes() {
     return (long) BYTES_PER_ROW * rowCount;
   }

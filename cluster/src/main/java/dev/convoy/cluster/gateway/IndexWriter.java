@@ -25,7 +25,6 @@ import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,7 +72,7 @@ final class IndexWriter {
   private final int indexCount;
   private long rowCount;
   private long heldBytes;
-  private int acceptedBatchCount;
+
   private boolean isHolding = true;
 
   private record ShardRows(Batch rows, int tableShardIndex) {}
@@ -171,16 +170,13 @@ final class IndexWriter {
     deletes.addRows(router, routes);
   }
 
-  /**
-   * Removes the statement's writes if they may wait until the commit. Call after {@link
-   * #locateDeletes}.
-   */
-  synchronized List<DeferredIndexWrites.ShardWrite> takeDeferrableWrites() {
-    if (!projection.index().hasKnownRows()) {
-      return List.of();
-    }
+  /** See {@link TableWriter#takeOrSendWrites}. Call after {@link #locateDeletes}. */
+  List<ShardWrite> takeOrSendWrites() {
     routeHeldRows();
-    return storage.takeSmallWrites();
+    if (!projection.index().hasKnownRows()) {
+      storage.sendBuffers();
+    }
+    return storage.takeOrSendWrites();
   }
 
   private Batch removeUnchangedRows(Batch tableRows) {
@@ -189,29 +185,6 @@ final class IndexWriter {
     }
     long[] rowIds = ((LongVector) tableRows.getVector(tableRows.getColumnCount() - 1)).getValues();
     return AddressedRows.filterBatch(tableRows, row -> !unchangedRowIds.remove(rowIds[row]));
-  }
-
-  /**
-   * Returns whether {@link #discardRows} is possible. The rows of a unique index may depend on each
-   * other.
-   */
-  synchronized boolean canDiscardRows() {
-    return isHolding
-        && projection.index().hasKnownRows()
-        && projection.index().storage().primaryKey().isEmpty();
-  }
-
-  /**
-   * Undoes the deletes of {@code sortedIds}, and the inserts from {@code tableShards} since the
-   * last call.
-   */
-  synchronized void discardRows(BitSet tableShards, long[] sortedIds) {
-    heldRows
-        .subList(acceptedBatchCount, heldRows.size())
-        .removeIf(rows -> tableShards.get(rows.tableShardIndex()));
-    acceptedBatchCount = heldRows.size();
-    unchangedRowIds.clear();
-    deletes.removeRows(sortedIds);
   }
 
   synchronized boolean isDeleteBufferFull() {
@@ -309,7 +282,7 @@ final class IndexWriter {
     return storage.finish();
   }
 
-  synchronized void routeHeldRows() {
+  private synchronized void routeHeldRows() {
     releaseHeldRows().forEach(this::routeRows);
   }
 

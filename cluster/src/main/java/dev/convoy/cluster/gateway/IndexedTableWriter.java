@@ -3,28 +3,31 @@ package dev.convoy.cluster.gateway;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.types.ConflictReason;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's writes to one table and to its indexes. Thread-safe. */
 final class IndexedTableWriter {
 
+  private static final long MAX_KEY_BYTES = 1 << 20;
+
   private final WriteContext context;
+  private final TableDescriptor descriptor;
   private final TableWriter table;
 
   private final List<IndexWriter> indexes = new ArrayList<>();
@@ -34,6 +37,10 @@ final class IndexedTableWriter {
   private final List<IndexDescriptor> uniqueIndexes = new ArrayList<>();
   private volatile boolean hasDeletes;
 
+  /** The primary keys of the inserted rows; null once they are too many for the write buffer. */
+  @GuardedBy("this")
+  private @Nullable BatchBuilder insertedKeys;
+
   /** {@code allIndexes} are those of the statement's catalog, in its order. */
   IndexedTableWriter(
       WriteContext context,
@@ -41,6 +48,11 @@ final class IndexedTableWriter {
       List<IndexState> allIndexes,
       MaintainedIndexes maintainedIndexes) {
     this.context = context;
+    this.descriptor = descriptor;
+    insertedKeys =
+        new BatchBuilder(
+            Lists.transform(
+                descriptor.primaryKey(), ordinal -> descriptor.columns().get(ordinal).type()));
     allIndexes.stream()
         .filter(maintainedIndexes::containsIndex)
         .forEach(
@@ -86,6 +98,7 @@ final class IndexedTableWriter {
   void insertRows(Batch rows, int shardKeyOrdinal) {
     context.awaitMemory();
     prepareUniqueIndexes();
+    recordKeys(rows);
     table.insertRows(rows, table.computeShardIndexes(rows, shardKeyOrdinal), null);
   }
 
@@ -105,11 +118,42 @@ final class IndexedTableWriter {
     }
     if (newRows != null) {
       prepareUniqueIndexes();
+      recordKeys(newRows);
       table.insertRows(newRows, shardIndexes, addresses.getVector(0));
     }
     if (indexes.stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
       sendIndexDeletes();
     }
+  }
+
+  private synchronized void recordKeys(Batch rows) {
+    if (insertedKeys == null || descriptor.primaryKey().isEmpty()) {
+      return;
+    }
+    if (insertedKeys.getRowCount() + rows.getRowCount() > WriteBuffer.getMaxStatementRowCount()
+        || insertedKeys.getRetainedBytes() > MAX_KEY_BYTES) {
+      insertedKeys = null;
+    } else {
+      insertedKeys.appendAll(rows.selectColumns(Ints.toArray(descriptor.primaryKey())));
+    }
+  }
+
+  /** Returns the primary keys of the inserted rows, or null if the writes cannot be buffered. */
+  synchronized @Nullable Batch findInsertedKeys() {
+    // A duplicate in a unique index must fail its own statement.
+    return insertedKeys == null || !uniqueIndexes.isEmpty() ? null : insertedKeys.toBatch();
+  }
+
+  /** Returns whether a lock on each inserted key would let the writes be buffered. */
+  boolean onlyInsertsKeys() {
+    return !hasDeletes
+        && !descriptor.primaryKey().isEmpty()
+        && descriptor.distribution() == TableDistribution.SHARDED
+        && !table.hasSentRows();
+  }
+
+  TableDescriptor getDescriptor() {
+    return descriptor;
   }
 
   /** A key must be deleted from a unique index before another row takes it. */
@@ -132,88 +176,70 @@ final class IndexedTableWriter {
     uniqueWriters.forEach(IndexWriter::finish);
   }
 
-  /** Returns whether {@link #prepareTableRows} may be called. */
-  boolean canDiscardShards() {
-    return hasDeletes
-        && table.hasOnlyBufferedRows()
-        && indexes.stream().allMatch(IndexWriter::canDiscardRows);
-  }
-
-  /**
-   * Sends the table's rows. After a conflict, discards those of the shards that have not accepted
-   * them, with their index rows, and returns these shards.
-   */
-  BitSet prepareTableRows(boolean usesBackgroundWrites) {
-    Participants participants = context.participants();
-    BitSet rejectedShards = new BitSet();
-    PrepareSender.combineWrites(() -> table.sendLastBuffers(usesBackgroundWrites));
-    participants.getLockWaits().setRetryPartial(true);
-    try {
-      participants.await(participants.drain());
-    } catch (SqlException failure) {
-      if (failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE) {
-        throw failure;
-      }
-      Map<Integer, long[]> deletedIdsByShard = table.removeRejectedWrites();
-      if (deletedIdsByShard.isEmpty() || !indexes.stream().allMatch(IndexWriter::canDiscardRows)) {
-        throw failure;
-      }
-      deletedIdsByShard.keySet().forEach(rejectedShards::set);
-      long[] deletedIds =
-          deletedIdsByShard.values().stream().flatMapToLong(Arrays::stream).sorted().toArray();
-      indexes.forEach(index -> index.discardRows(rejectedShards, deletedIds));
-      participants.discardRejectedWrites(
-          rejectedShards.stream().mapToObj(context.getShardMap()::getGroupId).toList(),
-          context.statementNumber().getAsInt());
-    } finally {
-      participants.getLockWaits().setRetryPartial(false);
-    }
-    return rejectedShards;
-  }
-
   /** Queues the check that no other transaction has deleted these rows. */
   void checkRows(Batch keys) {
-    context.participants().recordRowChecks();
+    context.participants().getPostponedFailure().postponeConflicts();
     context.awaitMemory();
     table.checkRows(keys.getVector(0), table.computeShardIndexes(keys, 1));
   }
 
   /**
-   * Queues everything that is buffered, and returns the totals of the table and of each index; none
-   * if the statement has only checked rows.
-   *
-   * @param allowsBackgroundWrites whether small writes are pipelined or deferred. With a unique
-   *     index they are not, because a duplicate must fail its own statement.
+   * Ends the statement's writes. Those that cannot fail enter the write buffer, and the others are
+   * queued for their shards. Returns the totals of the table and of each index; none if the
+   * statement has only checked rows.
    */
-  List<CommitRequest.TableChange> finish(boolean allowsBackgroundWrites) {
-    boolean usesBackgroundWrites = allowsBackgroundWrites && uniqueIndexes.isEmpty();
-    Participants participants = context.participants();
-    PrepareSender.combineWrites(
-        () -> {
-          table.sendLastBuffers(usesBackgroundWrites);
-          if (!usesBackgroundWrites && !hasDeletes && table.getEncodingFuture().isDone()) {
-            indexes.forEach(IndexWriter::finish);
-          }
-        });
-    participants.await(table.getEncodingFuture());
-    if (hasDeletes && !indexes.isEmpty()) {
-      sendIndexDeletes();
+  List<CommitRequest.TableChange> finish(StatementLocks locks) {
+    Batch keys = findInsertedKeys();
+    long[] keyHashes = keys == null ? null : KeyHashes.hashKeys(descriptor, keys);
+    List<ShardWrite> tableWrites = table.takeOrSendWrites();
+    context.participants().await(table.getEncodingFuture());
+    long[] lockedKeys =
+        keyHashes == null || tableWrites.isEmpty()
+            ? null
+            : locks.findChangedKeys(tableWrites, keyHashes);
+    if (lockedKeys != null) {
+      locateIndexDeletes().run();
+      bufferWrites(lockedKeys, ImmutableLists.concatenate(tableWrites, takeIndexWrites()));
+    } else if (!hasDeletes) {
+      context.sendWrites(ImmutableLists.concatenate(tableWrites, takeIndexWrites()));
+    } else {
+      context.sendWrites(tableWrites);
+      if (!indexes.isEmpty()) {
+        sendIndexDeletes();
+      }
+      // The prepared deletes now lock the table rows.
+      if (keyHashes == null) {
+        context.sendWrites(takeIndexWrites());
+      } else {
+        bufferWrites(keyHashes, takeIndexWrites());
+      }
     }
-    List<DeferredIndexWrites.ShardWrite> deferred =
-        usesBackgroundWrites
-            ? indexes.stream().flatMap(index -> index.takeDeferrableWrites().stream()).toList()
-            : List.of();
     List<CommitRequest.TableChange> changes = new ArrayList<>(List.of(table.finish()));
-    indexes.forEach(IndexWriter::routeHeldRows);
-    PrepareSender.combineWrites(() -> indexes.forEach(index -> changes.add(index.finish())));
-    if (!deferred.isEmpty()) {
-      participants.await(participants.drain());
-      participants.deferWrites(deferred, context.metadata());
-    }
+    indexes.forEach(index -> changes.add(index.finish()));
     return changes.stream()
             .allMatch(change -> change.insertedRowCount() == 0 && change.deletedRowCount() == 0)
         ? List.of()
         : changes;
+  }
+
+  private List<ShardWrite> takeIndexWrites() {
+    return indexes.stream().flatMap(index -> index.takeOrSendWrites().stream()).toList();
+  }
+
+  private void bufferWrites(long[] keyHashes, List<ShardWrite> writes) {
+    if (!writes.isEmpty()) {
+      context
+          .buffer()
+          .addWrites(context.statementNumber().getAsInt(), keyHashes, writes, context.metadata());
+    }
+  }
+
+  /**
+   * Starts to locate the buffered deletes of all indexes. The result passes them to their writers.
+   */
+  private Runnable locateIndexDeletes() {
+    List<Runnable> deletes = indexes.stream().map(IndexWriter::locateDeletes).toList();
+    return () -> deletes.forEach(Runnable::run);
   }
 
   /**
@@ -221,9 +247,9 @@ final class IndexedTableWriter {
    * table row's lock deletes its index rows, so these add no conflicts and no deadlocks.
    */
   private void sendIndexDeletes() {
-    List<Runnable> deletes = indexes.stream().map(IndexWriter::locateDeletes).toList();
+    Runnable deletes = locateIndexDeletes();
     table.sendBuffers();
     context.participants().await(context.participants().drain());
-    deletes.forEach(Runnable::run);
+    deletes.run();
   }
 }

@@ -22,18 +22,17 @@ final class LockWaits implements WriteAdmission.Activity {
 
   private final RangeSet<Integer> rolledBackStatements = TreeRangeSet.create();
 
-  /** The prepares that a leader has accepted provisionally, and no final reply has confirmed. */
-  private final AtomicInteger provisionalWriteCount = new AtomicInteger();
+  /** The buffered writes to table rows that no shard has accepted since they were sent. */
+  private final AtomicInteger unconfirmedLockCount = new AtomicInteger();
 
   private volatile Duration lockTimeout = Duration.ZERO;
-  private volatile boolean isRetryPartial;
+
   private volatile boolean isReordering;
   private long retryNanos;
 
   /** On a clock that stops during waits. */
   private long attemptStartNanos;
 
-  private boolean isRepeatingRows;
   private long totalNanos;
   private long firstWaitNanos;
   private volatile int restartStatement = Integer.MAX_VALUE;
@@ -74,7 +73,6 @@ final class LockWaits implements WriteAdmission.Activity {
 
   synchronized void startAttempt() {
     attemptStartNanos = System.nanoTime() - totalNanos;
-    isRepeatingRows = false;
   }
 
   /** Counts the time of the current attempt as lost to a conflict. */
@@ -82,17 +80,6 @@ final class LockWaits implements WriteAdmission.Activity {
     if (canRestart()) {
       retryNanos += System.nanoTime() - totalNanos - attemptStartNanos;
     }
-  }
-
-  /** After a conflict, the time until the next call is that of repeating rows. */
-  synchronized void recordPrepare(boolean hasConflict) {
-    if (isRepeatingRows) {
-      failAttempt();
-    }
-    if (isRepeatingRows || hasConflict) {
-      startAttempt();
-    }
-    isRepeatingRows = hasConflict;
   }
 
   @Override
@@ -127,13 +114,13 @@ final class LockWaits implements WriteAdmission.Activity {
   }
 
   /** {@code confirmation} completes normally once the write is known to hold its locks. */
-  void recordProvisionalWrite(CompletableFuture<?> confirmation) {
-    provisionalWriteCount.incrementAndGet();
-    var _ = confirmation.thenRun(provisionalWriteCount::decrementAndGet);
+  void recordUnconfirmedLock(CompletableFuture<?> confirmation) {
+    unconfirmedLockCount.incrementAndGet();
+    var _ = confirmation.thenRun(unconfirmedLockCount::decrementAndGet);
   }
 
-  boolean hasProvisionalWrites() {
-    return provisionalWriteCount.get() > 0;
+  boolean hasUnconfirmedLocks() {
+    return unconfirmedLockCount.get() > 0;
   }
 
   synchronized void setWait(Object waiter, LockStatus.Wait wait) {
@@ -171,14 +158,5 @@ final class LockWaits implements WriteAdmission.Activity {
 
   void setReordering(boolean isReorderingNow) {
     isReordering = isReorderingNow;
-  }
-
-  /** Returns whether a conflict would now repeat only the rejected rows. */
-  boolean isRetryPartial() {
-    return isRetryPartial;
-  }
-
-  void setRetryPartial(boolean isPartial) {
-    isRetryPartial = isPartial;
   }
 }

@@ -8,7 +8,6 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
@@ -42,8 +41,7 @@ public final class SegmentTransaction implements AutoCloseable {
 
   /** Sends {@code payload} to one shard, or to all for a replicated table. */
   public void insertPayload(TableDescriptor table, int shardIndex, byte[] payload, int rowCount) {
-    int writeNumber =
-        ++writeCount + (table.isIndexStorage() ? ReadSnapshot.FIRST_INDEX_WRITE_NUMBER : 0);
+    int writeNumber = ++writeCount;
     CompletableFuture<EncodedWrite> write =
         CompletableFuture.completedFuture(
             new EncodedWrite(
@@ -56,7 +54,6 @@ public final class SegmentTransaction implements AutoCloseable {
                 new long[0],
                 false,
                 new LockSet(table.tableId(), null),
-                false,
                 null));
     ShardMap shardMap = snapshot.getShardMap();
     for (int groupId :

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.shard.LockSet;
-import dev.convoy.cluster.shard.ProvisionalReplies;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
@@ -22,22 +21,17 @@ import java.util.function.Supplier;
 final class ShardChannel {
   private final int groupId;
   private final ShardClient shards;
-  private final ProvisionalReplies provisionalReplies;
+
   private final MetadataReader metadataReader;
 
   /** The resolved version of the shard's last reply; commits through it need not be sent again. */
   private volatile long resolvedVersion;
 
-  private volatile int previewingLeaderId;
+  ShardChannel(int groupId, ShardClient shards, MetadataReader metadataReader) {
 
-  ShardChannel(
-      int groupId,
-      ShardClient shards,
-      ProvisionalReplies provisionalReplies,
-      MetadataReader metadataReader) {
     this.groupId = groupId;
     this.shards = shards;
-    this.provisionalReplies = provisionalReplies;
+
     this.metadataReader = metadataReader;
   }
 
@@ -47,25 +41,7 @@ final class ShardChannel {
   CompletableFuture<ShardReply.Applied> sendCommands(
       List<ShardCommand> commands, List<LockSet> locks, CompletableFuture<?> cancellation) {
 
-    return append(commands, new ShardClient.Options(locks, 0, cancellation));
-  }
-
-  /** Sends a prepare, and runs {@code listener} if the leader accepts it provisionally. */
-  CompletableFuture<ShardReply.Applied> sendPipelined(
-      ShardCommand prepare, LockSet locks, CompletableFuture<?> cancellation, Runnable listener) {
-    return provisionalReplies.sendRequest(
-        previewId ->
-            append(
-                List.of(prepare), new ShardClient.Options(List.of(locks), previewId, cancellation)),
-        leaderId -> {
-          previewingLeaderId = leaderId;
-          listener.run();
-        });
-  }
-
-  /** Call before a wait for the final reply to a prepare that was accepted provisionally. */
-  void requestFinalReplies() {
-    provisionalReplies.requestFinalReplies(previewingLeaderId, groupId);
+    return append(commands, new ShardClient.Options(locks, cancellation));
   }
 
   /** See {@link ShardClient#awaitLock}. */

@@ -6,10 +6,8 @@ import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.LockSet;
-import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.RowIds;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.write.PayloadEncoder;
@@ -24,9 +22,9 @@ import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -59,10 +57,8 @@ final class TableWriter {
   /** Smaller buffers are encoded faster than another thread wakes. */
   private static final long MAX_INLINE_BYTES = 32 << 10;
 
-  /** A larger write locks its whole table in the queue of its leader, and is not deferred. */
+  /** A larger write locks its whole table in the queue of its leader. */
   private static final int MAX_LOCK_COUNT = 4096;
-
-  private static final int MAX_PIPELINED_ROW_COUNT = 2048;
 
   private final Gateway gateway;
   private final Participants participants;
@@ -85,7 +81,7 @@ final class TableWriter {
   private volatile boolean hasSentRows;
   private volatile boolean isDeleteOptional;
   private volatile boolean hasCopiedRows;
-  private final AtomicLong hashedRowCount = new AtomicLong();
+
   private final LongAdder insertedRowCount = new LongAdder();
   private final LongAdder deletedRowCount = new LongAdder();
 
@@ -113,10 +109,7 @@ final class TableWriter {
     }
   }
 
-  /**
-   * Returns the shard of each row of {@code batch}: 0 in a replicated table. Call it for all rows
-   * of a write that may be pipelined.
-   */
+  /** Returns the shard of each row of {@code batch}: 0 in a replicated table. */
   int[] computeShardIndexes(Batch batch, int shardKeyIndex) {
     int[] shardIndexes = new int[batch.getRowCount()];
     if (!isReplicated()) {
@@ -124,11 +117,6 @@ final class TableWriter {
       VectorHasher.hashVector(batch.getVector(shardKeyIndex), hashes);
       Arrays.setAll(
           shardIndexes, row -> ShardFunction.getShard(hashes[row], shardMap.shardCount()));
-      if (hashedRowCount.addAndGet(hashes.length) <= MAX_PIPELINED_ROW_COUNT) {
-        for (int row = 0; row < hashes.length; row++) {
-          buffers.computeIfAbsent(shardIndexes[row], Buffer::new).addKeyHash(hashes[row]);
-        }
-      }
     }
     return shardIndexes;
   }
@@ -194,60 +182,47 @@ final class TableWriter {
 
   /** Queues everything that is buffered. */
   void sendBuffers() {
-    buffers.values().forEach(buffer -> buffer.send(false, false));
+    buffers.values().forEach(buffer -> buffer.send(false));
   }
 
   /**
-   * As {@link #sendBuffers}. With {@code mayPipeline}, the prepares of a small statement are
-   * pipelined.
+   * Empties the buffers. Returns their writes, one for each shard, if they are all of the
+   * statement's and may enter the {@link WriteBuffer}. Otherwise queues them, and returns none.
    */
-  void sendLastBuffers(boolean mayPipeline) {
-    boolean isPipelined =
-        mayPipeline && hasOnlyBufferedRows() && hashedRowCount.get() <= MAX_PIPELINED_ROW_COUNT;
-    buffers.values().forEach(buffer -> buffer.send(false, isPipelined));
-  }
-
-  /**
-   * Returns whether each shard would get all rows since {@link #removeRejectedWrites} as one write.
-   */
-  boolean hasOnlyBufferedRows() {
-    return !hasSentRows && !isReplicated();
-  }
-
-  /**
-   * Forgets the last writes that have failed, and returns their deleted row ids by shard index. No
-   * write may be in flight.
-   */
-  Map<Integer, long[]> removeRejectedWrites() {
-    Map<Integer, long[]> deletedIdsByShard = new HashMap<>();
-    for (Buffer buffer : buffers.values()) {
-      SentWrite sent = buffer.lastWrite;
-      if (sent != null && sent.result().handle((_, failure) -> failure != null).join()) {
-        insertedRowCount.add(-sent.insertedRowCount());
-        deletedRowCount.add(-sent.deletedIds().length);
-        deletedIdsByShard.put(buffer.shardIndex, sent.deletedIds());
-      }
-    }
-    buffers.clear();
-    encodings.set(CompletableFuture.allOf());
-    hasSentRows = false;
-    return deletedIdsByShard;
-  }
-
-  /** Encodes and removes the buffered writes, if they are all of the statement's, and small. */
-  List<DeferredIndexWrites.ShardWrite> takeSmallWrites() {
+  List<ShardWrite> takeOrSendWrites() {
     if (hasSentRows
-        || insertedRowCount.sum() + deletedRowCount.sum() > MAX_LOCK_COUNT
-        || buffers.values().stream()
-            .anyMatch(buffer -> buffer.byteCount > WriteMemory.SMALL_WRITE_BYTES)) {
+        || isReplicated()
+        || insertedRowCount.sum() > WriteBuffer.getMaxStatementRowCount()) {
+      sendBuffers();
       return List.of();
     }
-    return buffers.values().stream()
+    Map<Integer, CompletableFuture<EncodedWrite>> writes = new TreeMap<>();
+    buffers.forEach(
+        (shardIndex, buffer) -> {
+          if (!buffer.isEmpty()) {
+            writes.put(shardIndex, buffer.startEncoding(false));
+          }
+        });
+    if (CompletableFuture.allOf(writes.values().toArray(CompletableFuture<?>[]::new))
+        .handle((_, cause) -> cause != null)
+        .join()) {
+      // A duplicate key may have to wait for the prepares on the other shards.
+      writes.forEach(
+          (shardIndex, write) -> {
+            var _ = enqueue(shardIndex, write);
+          });
+      participants.await(participants.drain());
+    }
+    return writes.entrySet().stream()
         .map(
-            buffer ->
-                new DeferredIndexWrites.ShardWrite(
-                    shardMap.getGroupId(buffer.shardIndex), buffer.takeWrite(false, false).get()))
+            entry ->
+                new ShardWrite(
+                    shardMap.getGroupId(entry.getKey()), Futures.await(entry.getValue())))
         .toList();
+  }
+
+  boolean hasSentRows() {
+    return hasSentRows;
   }
 
   /** Returns a future that is done once the listener has all rows that were queued so far. */
@@ -261,8 +236,6 @@ final class TableWriter {
     return new CommitRequest.TableChange(
         table.tableId(), insertedRowCount.sum(), deletedRowCount.sum());
   }
-
-  private record SentWrite(int insertedRowCount, long[] deletedIds, CompletableFuture<?> result) {}
 
   private interface RowConsumer {
     void accept(Buffer buffer, int[] indexes, int offset, int count);
@@ -317,11 +290,10 @@ final class TableWriter {
     return table.distribution() == TableDistribution.REPLICATED;
   }
 
-  private CompletableFuture<?> enqueue(
-      int shardIndex, CompletableFuture<EncodedWrite> write, long @Nullable [] keyHashes) {
+  private CompletableFuture<?> enqueue(int shardIndex, CompletableFuture<EncodedWrite> write) {
     CompletableFuture<EncodedWrite> prepared =
         participants.enqueue(
-            shardMap.getGroupId(shardIndex), table, statementNumber.getAsInt(), write, keyHashes);
+            shardMap.getGroupId(shardIndex), table, statementNumber.getAsInt(), write);
     if (!isReplicated()) {
       return prepared;
     }
@@ -346,11 +318,10 @@ final class TableWriter {
     private PackedRows rows = new PackedRows(rowTypes);
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
-    private final LongVector keyHashes = new LongVector(SqlType.BIGINT);
+
     private int repeatedDeleteCount;
     private long byteCount;
     private @Nullable LongVector replacedIds;
-    private volatile @Nullable SentWrite lastWrite;
 
     Buffer(int shardIndex) {
       this.shardIndex = shardIndex;
@@ -359,7 +330,7 @@ final class TableWriter {
     synchronized void addRows(
         Batch batch, int[] indexes, int offset, int count, @Nullable Vector replaced) {
       if (rows.getRowCount() + count > PayloadEncoder.MAX_ROW_COUNT) {
-        send(true, false);
+        send(true);
       }
       if (replaced != null) {
         padReplacedIds().appendSelected(replaced, indexes, offset, count);
@@ -401,16 +372,6 @@ final class TableWriter {
       sendIfFull();
     }
 
-    synchronized void addKeyHash(long hash) {
-      keyHashes.appendLong(hash);
-    }
-
-    private long[] sortKeyHashes() {
-      long[] hashes = Arrays.copyOf(keyHashes.getValues(), keyHashes.getRowCount());
-      Arrays.sort(hashes);
-      return hashes;
-    }
-
     private int countRowIds() {
       return deletedRowIds.getRowCount() + checkedRowIds.getRowCount();
     }
@@ -426,7 +387,7 @@ final class TableWriter {
           || Math.max(byteCount, rows.getUnpackedBytes()) + droppedRowBytes * rows.getRowCount()
               >= MAX_BUFFER_BYTES
           || countRowIds() >= MAX_DELETED_ROW_COUNT) {
-        send(true, false);
+        send(true);
       }
     }
 
@@ -461,46 +422,42 @@ final class TableWriter {
           : PayloadEncoder.convertToSegment(StoredColumns.describe(table), payload);
     }
 
+    synchronized boolean isEmpty() {
+      return rows.getRowCount() == 0 && countRowIds() == 0;
+    }
+
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
-    synchronized void send(boolean isFull, boolean mayPipeline) {
-      boolean isPipelined =
-          mayPipeline
-              && byteCount <= ShardClient.MAX_CONTROL_BYTES
-              && checkedRowIds.getRowCount() == 0;
-      if (rows.getRowCount() == 0 && countRowIds() == 0) {
+    synchronized void send(boolean isFull) {
+      if (isEmpty()) {
         return;
       }
       hasSentRows = true;
       AtomicLong heldBytes = new AtomicLong(byteCount);
-      Executor executor = byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor;
       memory.addInFlightBytes(byteCount);
-      int rowCount = rows.getRowCount();
-      long[] deletedIds =
-          isFull
-              ? new long[0]
-              : Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
-      Supplier<EncodedWrite> encoder = takeWrite(isFull, isPipelined);
       CompletableFuture<EncodedWrite> write =
-          CompletableFuture.supplyAsync(
-              () -> {
-                EncodedWrite encoded = encoder.get();
-                // Each shard's request is a copy of the payload, and another is in its connection.
-                long encodedBytes =
-                    encoded.estimateBytes() * (isReplicated() ? 2L * shardMap.shardCount() : 3);
-                memory.addInFlightBytes(encodedBytes - heldBytes.getAndSet(encodedBytes));
-                return encoded;
-              },
-              executor);
+          startEncoding(isFull)
+              .thenApply(
+                  encoded -> {
+                    // Each shard's request is a copy of the payload, and another is in its
+                    // connection.
+                    long encodedBytes =
+                        encoded.estimateBytes() * (isReplicated() ? 2L * shardMap.shardCount() : 3);
+                    memory.addInFlightBytes(encodedBytes - heldBytes.getAndSet(encodedBytes));
+                    return encoded;
+                  });
       var _ = encodings.updateAndGet(earlier -> CompletableFuture.allOf(earlier, write));
-      CompletableFuture<?> result =
-          CompletableFuture.allOf(
-                  write, enqueue(shardIndex, write, isPipelined ? sortKeyHashes() : null))
+      var _ =
+          CompletableFuture.allOf(write, enqueue(shardIndex, write))
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
-      lastWrite = isFull ? null : new SentWrite(rowCount, deletedIds, result);
+    }
+
+    synchronized CompletableFuture<EncodedWrite> startEncoding(boolean isFull) {
+      Executor executor = byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor;
+      return CompletableFuture.supplyAsync(takeWrite(isFull), executor);
     }
 
     /** Empties this buffer. The result encodes what it had. */
-    synchronized Supplier<EncodedWrite> takeWrite(boolean isFull, boolean isPipelined) {
+    private Supplier<EncodedWrite> takeWrite(boolean isFull) {
       PackedRows sentRows = rows;
       LongVector replaced = replacedIds == null ? null : padReplacedIds();
       long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
@@ -510,9 +467,7 @@ final class TableWriter {
               : Arrays.stream(checkedRowIds.getValues(), 0, checkedRowIds.getRowCount())
                   .distinct()
                   .toArray();
-      int writeNumber =
-          lastWriteNumber.incrementAndGet()
-              + (table.isIndexStorage() ? ReadSnapshot.FIRST_INDEX_WRITE_NUMBER : 0);
+      int writeNumber = lastWriteNumber.incrementAndGet();
       int writingStatement = statementNumber.getAsInt();
       CommitRequest.TableChange change =
           new CommitRequest.TableChange(
@@ -532,7 +487,6 @@ final class TableWriter {
             checkedIds,
             isDeleteOptional,
             computeLocks(batch, rowIds),
-            isPipelined,
             null);
       };
     }

@@ -32,7 +32,10 @@ final class TransactionCommit {
     this.indexes = indexes;
   }
 
-  /** Returns the commit version. A commit that a changed index has failed is sent again. */
+  /**
+   * Returns the commit version. Call once all writes are prepared. A commit that a changed index
+   * has failed is sent again.
+   */
   long commit() {
     var _ = indexes.reconcileIndexes(gateway.getLatestSchema());
     while (true) {
@@ -48,8 +51,7 @@ final class TransactionCommit {
   }
 
   private long sendCommit(Participants participants) {
-    participants.mergeDeferredWrites();
-    participants.awaitAllBackgroundWrites();
+
     writes.verifyWrites();
     CommitRequest request =
         new CommitRequest(

@@ -12,14 +12,13 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,7 +39,12 @@ final class TransactionWrites {
   /** The writers of the current statement, by table id. */
   private final Map<Long, IndexedTableWriter> writers = new ConcurrentHashMap<>();
 
-  private final Map<Long, CommitRequest.TableChange> tableChanges = new TreeMap<>();
+  private final TableChanges changes = new TableChanges();
+  private final Map<Long, CommitRequest.TableChange> tableChanges = changes.getTotals();
+  private final StatementLocks statementLocks = new StatementLocks();
+
+  /** Null until the transaction writes. */
+  private volatile @Nullable WriteBuffer buffer;
 
   private final Set<Long> reservedTableIds = new HashSet<>();
   private volatile @Nullable Long shardMapVersion;
@@ -50,8 +54,6 @@ final class TransactionWrites {
 
   /** The written indexes that were dropped. Their rows stay on the shards, and do not count. */
   private final Set<Long> droppedIndexIds = new HashSet<>();
-
-  private boolean usesBackgroundWrites;
 
   /** The names of the written tables that other transactions can drop, by table id. */
   private final Map<Long, String> committedTableNames = new ConcurrentHashMap<>();
@@ -73,6 +75,9 @@ final class TransactionWrites {
 
   void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
+      if (!table.primaryKey().isEmpty() && !isBufferEmpty()) {
+        flushIfBuffered(KeyHashes.hashRows(table, rows));
+      }
       getWriter(table).insertRows(rows, table.shardKey());
     }
   }
@@ -98,10 +103,6 @@ final class TransactionWrites {
         AddressedRows.filterBatch(addresses, row -> !rowIds.isNull(row) && !keepsKeys.test(row)),
         null);
     insertRows(table, AddressedRows.filterBatch(newRows, keepsKeys.negate()));
-  }
-
-  void setUsesBackgroundWrites(boolean isEnabled) {
-    usesBackgroundWrites = isEnabled;
   }
 
   void enableSmallSegments() {
@@ -130,19 +131,6 @@ final class TransactionWrites {
     }
   }
 
-  /** See {@link Transaction#prepareWrites}. */
-  BitSet prepareWrites(TableDescriptor table) {
-    IndexedTableWriter writer = writers.get(table.tableId());
-    if (writer == null || writers.size() > 1 || !writer.canDiscardShards()) {
-      return new BitSet();
-    }
-    // These writes get a statement number of their own, which a shard can roll back.
-    context.advanceStatementNumber();
-    BitSet discardedShards = writer.prepareTableRows(usesBackgroundWrites);
-    context.advanceStatementNumber();
-    return discardedShards;
-  }
-
   void checkRows(TableDescriptor table, Batch keys) {
     if (keys.getRowCount() > 0) {
       getWriter(table).checkRows(keys);
@@ -167,6 +155,7 @@ final class TransactionWrites {
         || !RangeDeleter.isApplicable(table, ordinal, indexes)) {
       return OptionalLong.empty();
     }
+    flushBuffer();
     awaitReservations(table, null);
     Runnable beforeWrite =
         () -> {
@@ -174,11 +163,11 @@ final class TransactionWrites {
           // A writer registers the table and its indexes for the commit.
           var _ = getWriter(table);
         };
-    List<CommitRequest.TableChange> changes =
+    List<CommitRequest.TableChange> deletes =
         new RangeDeleter(createWriteContext(), minimum, maximum, beforeWrite)
             .deleteRows(table, ordinal, indexes);
-    changes.forEach(this::recordChange);
-    return OptionalLong.of(changes.isEmpty() ? 0 : changes.getFirst().deletedRowCount());
+    deletes.forEach(this::recordChange);
+    return OptionalLong.of(deletes.isEmpty() ? 0 : deletes.getFirst().deletedRowCount());
   }
 
   /** Returns this transaction's id, for which other writers of the table then wait. */
@@ -188,7 +177,7 @@ final class TransactionWrites {
   }
 
   void recordChange(CommitRequest.TableChange change) {
-    tableChanges.merge(change.tableId(), change, CommitRequest.TableChange::add);
+    changes.addChange(context.getStatementNumber(), change);
   }
 
   List<Integer> listPreparedShardIds() {
@@ -216,6 +205,7 @@ final class TransactionWrites {
     return new WriteContext(
         gateway,
         context.getParticipants(),
+        getBuffer(),
         memory,
         lastWriteNumber,
         context::getStatementNumber,
@@ -254,23 +244,92 @@ final class TransactionWrites {
     }
   }
 
-  /** Waits until all writes are prepared. */
-  void flush() {
+  private synchronized WriteBuffer getBuffer() {
+    WriteBuffer current = buffer;
+    if (current == null) {
+      current = new WriteBuffer(context.getParticipants(), gateway.getMetadataReader(), memory);
+      buffer = current;
+    }
+    return current;
+  }
+
+  private Optional<WriteBuffer> findBuffer() {
+    return Optional.ofNullable(buffer);
+  }
+
+  private boolean isBufferEmpty() {
+    return findBuffer().map(WriteBuffer::isEmpty).orElse(true);
+  }
+
+  /** Ends the current statement. Its writes are prepared, unless it has buffered them. */
+  void finishStatement() {
+    if (writers.isEmpty()) {
+      finishWriters();
+    } else {
+      flush();
+    }
+  }
+
+  /** Waits until each write of the current statement is buffered or prepared. */
+  private void finishWriters() {
     context.requireOpen();
     Participants participants = context.findParticipants().orElse(null);
-    if (participants != null) {
-      participants.checkFailure();
-      boolean hasWriters = !writers.isEmpty();
-      writers
-          .values()
-          .forEach(writer -> writer.finish(usesBackgroundWrites).forEach(this::recordChange));
-      writers.clear();
-      participants.await(participants.drain());
-      if (hasWriters) {
-        participants.awaitRollbacks();
-      }
-      memory.releaseShare();
+    if (participants == null) {
+      return;
     }
+    participants.checkFailure();
+    writers.values().forEach(writer -> writer.finish(statementLocks).forEach(this::recordChange));
+    writers.clear();
+    statementLocks.clear();
+    participants.await(participants.drain());
+    memory.releaseShare();
+    findBuffer().ifPresent(WriteBuffer::finishLookups);
+  }
+
+  /** See {@link Transaction#bufferWrites}. */
+  void bufferWrites() {
+    finishWriters();
+    if (findBuffer().filter(WriteBuffer::isFull).isPresent()) {
+      flushBuffer();
+    }
+  }
+
+  /** Waits until all writes are prepared. */
+  void flush() {
+    finishWriters();
+    flushBuffer();
+  }
+
+  /** As {@link #flush}, once no statement can be rolled back. */
+  void flushForCommit() {
+    finishWriters();
+    findBuffer().ifPresent(WriteBuffer::sendMergedWrites);
+  }
+
+  /** Waits until the writes of the statements that have ended are prepared. */
+  void flushBuffer() {
+    findBuffer().ifPresent(WriteBuffer::sendWrites);
+  }
+
+  private void flushIfBuffered(long[] keyHashes) {
+    if (getBuffer().containsAnyKey(keyHashes)) {
+      flushBuffer();
+    }
+  }
+
+  /** Call before the current statement reads the rows of {@code table} with {@code keys}. */
+  void prepareLookup(TableDescriptor table, Batch keys) {
+    if (!isBufferEmpty()) {
+      flushIfBuffered(KeyHashes.hashKeys(table, keys));
+      getBuffer().startLookups();
+    }
+  }
+
+  /**
+   * Returns whether the shards have all writes of the statements before {@code statementNumber}.
+   */
+  boolean isFlushedBefore(int statementNumber) {
+    return findBuffer().map(current -> current.isEmptyBefore(statementNumber)).orElse(true);
   }
 
   /**
@@ -290,12 +349,12 @@ final class TransactionWrites {
         });
   }
 
-  /** Returns whether a flushed write has changed {@code tableId}. */
+  /** Returns whether a statement that has ended has changed {@code tableId}. */
   boolean hasChanges(long tableId) {
     return tableChanges.containsKey(tableId);
   }
 
-  /** Returns the flushed writes, in the order of their table ids. */
+  /** Returns the writes of the statements that have ended, in the order of their table ids. */
   List<CommitRequest.TableChange> listChanges() {
     return List.copyOf(tableChanges.values());
   }
@@ -305,18 +364,18 @@ final class TransactionWrites {
   }
 
   void removeChanges(long tableId) {
-    tableChanges.remove(tableId);
+    changes.removeTable(tableId);
     droppedIndexIds.add(tableId);
   }
 
-  /** See {@link CommitVerifier}. Call once no write is in flight or deferred. */
+  /** See {@link CommitVerifier}. Call once no write is in flight or buffered. */
   void verifyWrites() {
     Participants participants = context.getParticipants();
     CommitVerifier.verifyRowCounts(
         Maps.transformValues(tableChanges, this::multiplyByCopyCount),
         Lists.transform(
             participants.listAcceptedChanges(),
-            changes -> Maps.filterKeys(changes, tableId -> !droppedIndexIds.contains(tableId))));
+            accepted -> Maps.filterKeys(accepted, tableId -> !droppedIndexIds.contains(tableId))));
     Long mapVersion = shardMapVersion;
     if (mapVersion != null) {
       CommitVerifier.verifyFingerprints(gateway, participants, mapVersion);
@@ -331,16 +390,19 @@ final class TransactionWrites {
         copyCount * change.deletedRowCount());
   }
 
-  /** Discards the writes from {@code firstStatement} on, which leaves {@code earlierChanges}. */
-  void rollBack(int firstStatement, List<CommitRequest.TableChange> earlierChanges) {
+  /** Discards the writes from {@code firstStatement} on. */
+  void rollBack(int firstStatement) {
     writers.clear();
+    statementLocks.clear();
     memory.releaseShare();
-    context
-        .findParticipants()
-        .ifPresent(
-            participants -> participants.rollBack(firstStatement, context.getStatementNumber()));
-    tableChanges.clear();
-    earlierChanges.forEach(this::recordChange);
+    Participants participants = context.findParticipants().orElse(null);
+    if (participants != null) {
+      participants.stopStatement();
+      findBuffer().ifPresent(current -> current.discardStatements(firstStatement));
+      participants.rollBack(firstStatement, context.getStatementNumber());
+      findBuffer().ifPresent(WriteBuffer::finishLookups);
+    }
+    changes.removeStatements(firstStatement);
     maintainedIndexes.retainTables(tableChanges.keySet());
     if (tableChanges.isEmpty()) {
       shardMapVersion = null;
@@ -350,6 +412,7 @@ final class TransactionWrites {
 
   void close() {
     writers.clear();
+    findBuffer().ifPresent(WriteBuffer::close);
     memory.close();
   }
 }

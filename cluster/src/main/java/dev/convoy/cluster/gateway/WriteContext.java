@@ -5,6 +5,7 @@ import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 record WriteContext(
     Gateway gateway,
     Participants participants,
+    WriteBuffer buffer,
     WriteMemory.Account memory,
     AtomicInteger lastWriteNumber,
     IntSupplier statementNumber,
@@ -37,8 +39,18 @@ record WriteContext(
 
   /** Returns the token for what the statement reads: its snapshot and the earlier statements. */
   ReadToken createReadToken(int groupId) {
-    participants.awaitAllBackgroundWrites();
+    buffer.sendWrites();
     return participants.createReadToken(metadata, groupId, statementNumber.getAsInt());
+  }
+
+  /** See {@link Participants#sendStatementWrites}. */
+  void sendWrites(List<ShardWrite> writes) {
+    if (!writes.isEmpty()) {
+      CompletableFuture<?> end = participants.sendStatementWrites(writes);
+      long byteCount = ShardWrite.estimateBytes(writes);
+      memory.addInFlightBytes(byteCount);
+      var _ = end.thenRun(() -> memory.addInFlightBytes(-byteCount));
+    }
   }
 
   /** Waits until the transaction has memory for more rows. */

@@ -34,6 +34,7 @@ final class WriteMemory {
     private final AtomicLong bufferedBytes = new AtomicLong();
     private volatile @Nullable RowListBudget rowListBudget;
     private long inFlightBytes;
+    private long heldBytes;
     private long schemaChangeBytes;
     private boolean isLarge;
     private boolean isClosed;
@@ -74,6 +75,20 @@ final class WriteMemory {
       }
     }
 
+    /** Counts the content of the {@link WriteBuffer}, which outlasts its statements. */
+    synchronized void addHeldBytes(long byteCount) {
+      pool.addBufferBytes(byteCount);
+      heldBytes += byteCount;
+      setLarge(!isClosed && bufferedBytes.get() + heldBytes > SMALL_WRITE_BYTES);
+    }
+
+    /**
+     * Idle transactions keep what they hold, so the total of the node matters as well as the share.
+     */
+    synchronized boolean isHeldLimitExceeded() {
+      return heldBytes > getBufferBytes() || pool.isBufferLimitExceeded();
+    }
+
     void addInFlightBytes(long byteCount) {
       pool.addBufferBytes(byteCount);
       CompletableFuture<Void> unblocked;
@@ -102,10 +117,10 @@ final class WriteMemory {
       }
     }
 
-    /** Call when the buffers are empty. */
+    /** Call when the buffers of the statement are empty. */
     synchronized void releaseShare() {
       pool.addBufferBytes(-bufferedBytes.getAndSet(0));
-      setLarge(false);
+      setLarge(heldBytes > SMALL_WRITE_BYTES);
     }
 
     /**

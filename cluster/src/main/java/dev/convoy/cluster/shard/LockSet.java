@@ -2,6 +2,7 @@ package dev.convoy.cluster.shard;
 
 import dev.convoy.types.Tag;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,18 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 @Tag("LockSet")
 public record LockSet(long tableId, long @Nullable [] keys) {
-  public boolean intersects(LockSet other) {
-    if (tableId != other.tableId) {
-      return false;
-    }
-    if (keys == null || other.keys == null) {
-      return true;
-    }
-    for (long key : keys) {
-      if (Arrays.binarySearch(other.keys, key) >= 0) {
-        return true;
-      }
-    }
-    return false;
+  /** {@code sets} belong to one table. */
+  public static LockSet createUnion(List<LockSet> sets) {
+    long tableId = sets.getFirst().tableId;
+    return sets.stream().anyMatch(set -> set.keys == null)
+        ? new LockSet(tableId, null)
+        : new LockSet(
+            tableId,
+            sets.stream().flatMapToLong(set -> Arrays.stream(set.keys)).sorted().toArray());
   }
 }

@@ -1,12 +1,9 @@
 package dev.convoy.cluster.shard;
 
-import com.google.common.collect.Sets;
-import dev.convoy.cluster.raft.Futures;
 import dev.convoy.types.io.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries that a shard's leader has received and not yet applied. It proposes them in order.
  * Small entries that arrive during a proposal share the next one, for which a busy shard also
- * waits. A <em>lazy</em> entry, whose sender needs only a provisional reply so far, waits for an
- * urgent one. Thread-safe. See journal/decisions/transactions/pipelined_prepares.md.
+ * waits. Thread-safe. See journal/decisions/transactions/pipelined_prepares.md.
  */
 final class ProposalQueue {
   /** A group stays on the control connections. */
   private static final int MAX_GROUP_BYTES = ShardClient.MAX_CONTROL_BYTES * 7 / 8;
 
   private static final long MAX_INTERVAL_NANOS = 4_000_000;
-  private static final long MAX_LAZY_MILLIS = 200;
+
   private static final double LOAD_SMOOTHING = 1.0 / 16;
 
   /** Proposes one log entry, and returns its result. */
@@ -30,22 +26,17 @@ final class ProposalQueue {
     CompletableFuture<Object> propose(byte[] command);
   }
 
-  /** {@code isIndependent} says that no earlier entry in the queue has one of the entry's locks. */
-  record Submission(CompletableFuture<ShardReply> reply, boolean isIndependent) {}
-
-  private record Entry(byte[] bytes, List<LockSet> locks, CompletableFuture<ShardReply> reply) {}
+  private record Entry(byte[] bytes, CompletableFuture<ShardReply> reply) {}
 
   private record Proposal(List<Entry> entries, CompletableFuture<Object> result) {}
 
   private final Log log;
-  private final Set<Entry> unappliedEntries = Sets.newIdentityHashSet();
+
   private List<Entry> waitingEntries = new ArrayList<>();
   private int waitingBytes;
   private int proposalCount;
   private long lastProposalNanos = System.nanoTime();
   private boolean isTimerRunning;
-  private boolean isLazyTimerRunning;
-  private boolean hasUrgentEntry;
 
   /** The moving average of the fraction of entries that found others in the queue. */
   private double load;
@@ -54,69 +45,25 @@ final class ProposalQueue {
     this.log = log;
   }
 
-  /** An entry that is not independent is urgent whatever {@code isLazy} says. */
-  Submission submit(byte[] bytes, List<LockSet> locks, boolean isLazy) {
-    Entry entry = new Entry(bytes, locks, new CompletableFuture<>());
+  CompletableFuture<ShardReply> submit(byte[] bytes) {
+    Entry entry = new Entry(bytes, new CompletableFuture<>());
     List<Proposal> proposals = new ArrayList<>();
-    boolean isIndependent;
     synchronized (this) {
-      isIndependent = locks.stream().noneMatch(this::isLocked);
-
       if (waitingBytes > 0 && waitingBytes + bytes.length > MAX_GROUP_BYTES) {
         proposals.add(proposeWaitingEntries());
       }
-      if (isLazy && isIndependent) {
-        startLazyTimer();
-      } else {
-        load += LOAD_SMOOTHING * ((proposalCount > 0 || hasUrgentEntry ? 1 : 0) - load);
-        hasUrgentEntry = true;
-      }
-      unappliedEntries.add(entry);
+      load += LOAD_SMOOTHING * ((proposalCount > 0 || !waitingEntries.isEmpty() ? 1 : 0) - load);
       waitingEntries.add(entry);
       waitingBytes += bytes.length;
       proposeIfDue().ifPresent(proposals::add);
     }
     proposals.forEach(this::awaitResult);
-    return new Submission(entry.reply(), isIndependent);
-  }
-
-  /** Makes the waiting entries urgent. */
-  void flushEntries() {
-    synchronized (this) {
-      hasUrgentEntry = !waitingEntries.isEmpty();
-    }
-    proposeIfDue().ifPresent(this::awaitResult);
-  }
-
-  private void startLazyTimer() {
-    if (!isLazyTimerRunning) {
-      isLazyTimerRunning = true;
-      var _ =
-          Futures.delay(MAX_LAZY_MILLIS)
-              .thenRun(
-                  () -> {
-                    synchronized (this) {
-                      isLazyTimerRunning = false;
-                    }
-                    flushEntries();
-                  });
-    }
-  }
-
-  private boolean isLocked(LockSet locks) {
-    for (Entry entry : unappliedEntries) {
-      for (LockSet held : entry.locks()) {
-        if (locks.intersects(held)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return entry.reply();
   }
 
   private synchronized Optional<Proposal> proposeIfDue() {
     if (waitingBytes < MAX_GROUP_BYTES) {
-      if (!hasUrgentEntry || proposalCount > 0 || isTimerRunning) {
+      if (waitingEntries.isEmpty() || proposalCount > 0 || isTimerRunning) {
         return Optional.empty();
       }
       long delayNanos =
@@ -143,7 +90,7 @@ final class ProposalQueue {
     List<Entry> entries = waitingEntries;
     waitingEntries = new ArrayList<>();
     waitingBytes = 0;
-    hasUrgentEntry = false;
+
     proposalCount++;
     lastProposalNanos = System.nanoTime();
     byte[] command =
@@ -164,7 +111,6 @@ final class ProposalQueue {
 
   private void finishProposal(List<Entry> entries, Object result, @Nullable Throwable failure) {
     synchronized (this) {
-      entries.forEach(unappliedEntries::remove);
       proposalCount--;
     }
     proposeIfDue().ifPresent(this::awaitResult);

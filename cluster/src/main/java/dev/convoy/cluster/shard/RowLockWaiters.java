@@ -54,8 +54,4 @@ final class RowLockWaiters {
       waiter.reply().complete(new ShardProtocol.LockState(false));
     }
   }
-
-  boolean isEmpty() {
-    return waiters.isEmpty();
-  }
 }

@@ -51,11 +51,9 @@ public final class ShardClient {
    * How an entry is sent.
    *
    * @param locks what the entry's prepares lock in tables
-   * @param previewId if not 0, asks for a {@linkplain ProvisionalReplies provisional reply} to the
-   *     entry's only prepare
    * @param cancellation once it is done, a large entry is no longer queued or repeated
    */
-  public record Options(List<LockSet> locks, long previewId, CompletableFuture<?> cancellation) {}
+  public record Options(List<LockSet> locks, CompletableFuture<?> cancellation) {}
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
@@ -71,7 +69,7 @@ public final class ShardClient {
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */
   public CompletableFuture<ShardReply.Applied> append(int groupId, ShardEntry entry) {
-    return append(groupId, entry, new Options(List.of(), 0, new CompletableFuture<>()));
+    return append(groupId, entry, new Options(List.of(), new CompletableFuture<>()));
   }
 
   public CompletableFuture<ShardReply.Applied> append(
@@ -88,8 +86,7 @@ public final class ShardClient {
                 attempt ->
                     attempt.send(
                         ShardProtocol.APPEND,
-                        new ShardProtocol.Append(
-                            groupId, 0, hasInserts, bytes, options.locks(), options.previewId()),
+                        new ShardProtocol.Append(groupId, 0, hasInserts, bytes, options.locks()),
                         REPLY_TIMEOUT));
     return appended.thenApply(reply -> requireApplied(groupId, reply));
   }
@@ -107,7 +104,7 @@ public final class ShardClient {
             true,
             ShardCommand.MAX_CHUNK_BYTES,
             entry,
-            new Options(List.of(), 0, cancellation))
+            new Options(List.of(), cancellation))
         .thenApply(reply -> requireApplied(groupId, reply));
   }
 
@@ -151,7 +148,7 @@ public final class ShardClient {
                     new ShardProtocol.Reserve(groupId, ticketId, byteCount),
                     () ->
                         new ShardProtocol.Append(
-                            groupId, ticketId, hasInserts, entry.get(), options.locks(), 0),
+                            groupId, ticketId, hasInserts, entry.get(), options.locks()),
                     cancellation))
         .whenComplete((_, _) -> shardWindow.release(ticketId));
   }

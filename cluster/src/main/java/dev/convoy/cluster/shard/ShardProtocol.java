@@ -30,29 +30,14 @@ final class ShardProtocol {
   static final Endpoint<ListTables, TableList> LIST_TABLES =
       new Endpoint<>("shard.listTables", TrafficClass.BULK, ListTables.class, TableList.class);
 
-  static final Endpoint<ProvisionalReply, Void> PROVISIONAL_REPLY =
-      Endpoint.createOneWay("shard.provisionalReply", TrafficClass.CONTROL, ProvisionalReply.class);
-
-  static final Endpoint<Flush, Void> FLUSH =
-      Endpoint.createOneWay("shard.flush", TrafficClass.CONTROL, Flush.class);
-
   private ShardProtocol() {}
-
-  /** Makes the leader propose its lazy entries. */
-  @Tag("Flush")
-  record Flush(int groupId) {}
 
   /**
    * {@code entry} is an encoded {@link ShardEntry}; {@code ticketId} is 0 without a reservation.
    */
   @Tag("Append")
   record Append(
-      int groupId,
-      long ticketId,
-      boolean hasInserts,
-      byte[] entry,
-      List<LockSet> locks,
-      long previewId) {}
+      int groupId, long ticketId, boolean hasInserts, byte[] entry, List<LockSet> locks) {}
 
   /** Asks the leader to reply once {@code lock} is released, or after the timeout. */
   @Tag("LockWait")
@@ -60,9 +45,6 @@ final class ShardProtocol {
 
   @Tag("LockState")
   record LockState(boolean isHeld) {}
-
-  @Tag("ProvisionalReply")
-  record ProvisionalReply(long previewId) {}
 
   /** Asks for room for a large entry. The reply comes when the leader has it. */
   @Tag("Reserve")

@@ -38,9 +38,6 @@ public final class ShardService {
   /** The large entries that may be on their way to one leader, or not yet applied by it. */
   private static final long WINDOW_BYTES = 8 << 20;
 
-  /** The previews of a batch run in parallel. */
-  private static final int MAX_INLINE_PREVIEW_BYTES = 2048;
-
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOSS_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -74,17 +71,13 @@ public final class ShardService {
     this.localNodeId = transport.getLocalNodeId();
     this.transport = transport;
     diskSpace = new DiskSpace(directory);
-    transport.registerHandler(ShardProtocol.APPEND, this::append);
+    transport.registerHandler(ShardProtocol.APPEND, (_, request) -> append(request));
     transport.registerHandler(
         ShardProtocol.AWAIT_LOCK,
         (_, wait) -> getLeader(wait.groupId()).getState().getRowLockWaiters().awaitRelease(wait));
-    transport.registerReceiver(
-        ShardProtocol.FLUSH,
-        (_, flush) ->
-            Optional.ofNullable(queues.get(flush.groupId()))
-                .ifPresent(ProposalQueue::flushEntries));
+
     transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
-    transport.registerHandler(ShardProtocol.BULK_APPEND, this::appendReserved);
+    transport.registerHandler(ShardProtocol.BULK_APPEND, (_, request) -> appendReserved(request));
     transport.registerHandler(
         ShardProtocol.MEASURE,
         (_, request) -> {
@@ -292,12 +285,12 @@ public final class ShardService {
         .thenApply(_ -> new ShardProtocol.Reserved());
   }
 
-  private CompletableFuture<ShardReply> appendReserved(int senderId, ShardProtocol.Append request) {
+  private CompletableFuture<ShardReply> appendReserved(ShardProtocol.Append request) {
     ByteWindow window = getWindow(request.groupId());
     long ticketId = request.ticketId();
     window.markInUse(ticketId);
     return CompletableFuture.completedFuture(request)
-        .thenCompose(_ -> append(senderId, request))
+        .thenCompose(_ -> append(request))
         .whenComplete((_, _) -> window.release(ticketId));
   }
 
@@ -311,64 +304,36 @@ public final class ShardService {
   }
 
   /** Delays an entry with rows while compaction is behind. */
-  private CompletableFuture<ShardReply> append(int senderId, ShardProtocol.Append request) {
+  private CompletableFuture<ShardReply> append(ShardProtocol.Append request) {
     Duration delay =
         getLeader(request.groupId())
             .getState()
             .getStore()
             .computeWriteDelay(request.entry().length);
     return delay.isZero() || !request.hasInserts()
-        ? appendNow(senderId, request)
+        ? appendNow(request)
         : CompletableFuture.completedFuture(request)
             .thenComposeAsync(
-                _ -> appendNow(senderId, request),
+                _ -> appendNow(request),
                 CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS));
   }
 
-  private CompletableFuture<ShardReply> appendNow(int senderId, ShardProtocol.Append request) {
+  private CompletableFuture<ShardReply> appendNow(ShardProtocol.Append request) {
     RunningReplica<ShardState> leader = getLeader(request.groupId());
     if (request.hasInserts()) {
       requireDiskSpace(request.groupId(), leader);
     }
     writeMemory.checkEntry(leader.getState().getStore(), request.entry());
-    return pendingLossCheck.proposeEntry(
-        request, () -> submitEntry(senderId, request, leader.getState()));
+    return pendingLossCheck.proposeEntry(request, () -> submitEntry(request));
   }
 
-  private CompletableFuture<ShardReply> submitEntry(
-      int senderId, ShardProtocol.Append request, ShardState state) {
-    ProposalQueue queue =
-        queues.computeIfAbsent(
+  private CompletableFuture<ShardReply> submitEntry(ShardProtocol.Append request) {
+    return queues
+        .computeIfAbsent(
             request.groupId(),
             groupId ->
-                new ProposalQueue(command -> getLeader(groupId).propose(command, Object.class)));
-    ProposalQueue.Submission submission =
-        queue.submit(
-            request.entry(),
-            request.locks(),
-            // The entry may carry the commit that a waiter needs.
-            request.previewId() != 0 && state.getRowLockWaiters().isEmpty());
-    if (request.previewId() != 0 && submission.isIndependent()) {
-      Runnable preview =
-          () -> {
-            if (!state.isAcceptable(request.entry())) {
-              queue.flushEntries();
-            } else if (!submission.reply().isDone()) {
-              transport.send(
-                  senderId,
-                  ShardProtocol.PROVISIONAL_REPLY,
-                  new ShardProtocol.ProvisionalReply(request.previewId()));
-            }
-          };
-      // It may block, as a local session may and an event loop may not.
-      if (Thread.currentThread().isVirtual()
-          && request.entry().length <= MAX_INLINE_PREVIEW_BYTES) {
-        preview.run();
-      } else {
-        Thread.startVirtualThread(preview);
-      }
-    }
-    return submission.reply();
+                new ProposalQueue(command -> getLeader(groupId).propose(command, Object.class)))
+        .submit(request.entry());
   }
 
   /** A full minority of followers may fall behind; a full majority would stop the shard. */

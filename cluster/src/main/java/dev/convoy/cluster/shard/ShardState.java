@@ -109,13 +109,6 @@ public final class ShardState implements ReplicatedState {
         "shard " + groupId + " lacks committed writes: a majority of its replicas lost their data");
   }
 
-  /** Returns true only if the applied state would accept the only prepare of {@code entry}. */
-  boolean isAcceptable(byte[] entry) {
-    ShardCommand prepare = RecordCodec.decode(entry, ShardEntry.class).commands().getFirst();
-    return store.predictResult((ShardCommand.Prepare) prepare).orElse(null)
-        instanceof CommandResult.Accepted;
-  }
-
   @Override
   public Object apply(byte[] command, LogPosition position) {
     return RecordCodec.isEncodingOf(command, EntryGroup.class)

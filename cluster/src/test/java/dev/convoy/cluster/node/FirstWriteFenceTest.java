@@ -3,7 +3,6 @@ package dev.convoy.cluster.node;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -32,20 +31,6 @@ final class FirstWriteFenceTest {
       }
       accounts.commitInsert(1, 20, 21);
       assertThat(accounts.read(1)).containsOnlyKeys(20L);
-      assertReadsAfterPipelinedWrites(accounts);
-    }
-  }
-
-  /** Until its final reply, such a write has no position, and so none of an earlier era. */
-  private static void assertReadsAfterPipelinedWrites(Accounts accounts) {
-    for (long id = 100; id < 130; id++) {
-      try (Transaction transaction = accounts.begin(2)) {
-        transaction.setUsesBackgroundWrites(true);
-        accounts.insert(transaction, id, id + 1, _ -> 1);
-        try (Snapshot snapshot = transaction.acquireSnapshot()) {
-          assertThat(snapshot.getReadToken(0)).isNotEmpty();
-        }
-      }
     }
   }
 }

@@ -72,30 +72,22 @@ final class RolledBackWriteTest {
     startCluster(2);
     IndexDescriptor index = IndexBuildTest.createIndex(accounts, 100, null);
     IndexBuildTest.waitUntilReady(cluster);
-    CompletableFuture<Void> finalReplies = new CompletableFuture<>();
+    CompletableFuture<Void> shardReplies = new CompletableFuture<>();
     CompletableFuture<Void> metadataWrites = new CompletableFuture<>();
     CompletableFuture<Void> encoderStall = new CompletableFuture<>();
     try (Transaction transaction = accounts.begin(1)) {
-      transaction.setUsesBackgroundWrites(true);
+
       transaction.acquireSnapshot().close();
       accounts.insert(transaction, 100, 110, id -> id);
-      // The next write of each shard waits for the final reply to this pipelined one.
-      calls.setHandler(
-          call ->
-              hasCommands(call)
-                  ? call.send().thenCombine(finalReplies, (reply, _) -> reply)
-                  : call.send());
-      CompletableFuture<Transaction.Savepoint> savepoint =
-          CompletableFuture.supplyAsync(transaction::createSavepoint, Thread::startVirtualThread);
-      if (!Futures.awaitCompletion(savepoint, Duration.ofSeconds(5))) {
-        // The final reply has overtaken the provisional one.
-        finalReplies.complete(null);
-      }
-      savepoint.join();
+      Transaction.Savepoint savepoint = transaction.createSavepoint();
 
       // The encoder finds the frequent key 0, and waits for the commit that spreads it.
       calls.setHandler(
           call -> {
+            if (hasCommands(call)) {
+              // The next write of each shard waits for this reply.
+              return call.send().thenCombine(shardReplies, (reply, _) -> reply);
+            }
             if (!call.endpointName().equals("metadata.execute") || call.senderId() != 1) {
               return call.send();
             }
@@ -106,10 +98,10 @@ final class RolledBackWriteTest {
       encoderStall.join();
       CompletableFuture<Void> rollback =
           CompletableFuture.runAsync(
-              () -> transaction.rollbackToSavepoint(savepoint.join()), Thread::startVirtualThread);
+              () -> transaction.rollbackToSavepoint(savepoint), Thread::startVirtualThread);
       // Requests are abandoned 500 ms after a failure.
       Futures.await(Futures.delay(1000));
-      finalReplies.complete(null);
+      shardReplies.complete(null);
       boolean hasOvertakenEncoder = Futures.awaitCompletion(rollback, Duration.ofSeconds(1));
       metadataWrites.complete(null);
       rollback.join();

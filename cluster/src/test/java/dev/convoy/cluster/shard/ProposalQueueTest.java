@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,12 +26,9 @@ final class ProposalQueueTest {
 
   @Test
   void groupsTheEntriesThatArriveDuringAProposal() throws InterruptedException {
-    ProposalQueue.Submission first = submit(1, 7);
-    ProposalQueue.Submission second = submit(2, 7);
-    ProposalQueue.Submission third = submit(3, 8);
-    assertThat(List.of(first, second, third))
-        .map(ProposalQueue.Submission::isIndependent)
-        .containsExactly(true, false, true);
+    CompletableFuture<ShardReply> first = queue.submit(new byte[1]);
+    CompletableFuture<ShardReply> second = queue.submit(new byte[2]);
+    CompletableFuture<ShardReply> third = queue.submit(new byte[3]);
 
     proposals.take().result().completeExceptionally(new IllegalStateException());
     Proposal group = proposals.take();
@@ -43,30 +39,16 @@ final class ProposalQueueTest {
 
     assertThat(RecordCodec.decode(group.command(), EntryGroup.class).entries())
         .containsExactly(new byte[2], new byte[3]);
-    assertThat(first.reply()).isCompletedExceptionally();
-    assertThat(List.of(second.reply().join(), third.reply().join())).isEqualTo(replies);
-    assertThat(submit(1, 7).isIndependent()).isTrue();
-  }
-
-  @Test
-  void proposesALazyEntryWithTheNextUrgentOneOrAfterADelay() throws InterruptedException {
-    queue.submit(new byte[1], List.of(), true);
-    submit(2, 7);
-    Proposal group = proposals.take();
-    assertThat(RecordCodec.decode(group.command(), EntryGroup.class).entries()).hasSize(2);
-    group.result().completeExceptionally(new IllegalStateException());
-    queue.submit(new byte[3], List.of(), true);
-    assertThat(proposals.take().command()).hasSize(3);
+    assertThat(first).isCompletedExceptionally();
+    assertThat(List.of(second.join(), third.join())).isEqualTo(replies);
   }
 
   @Test
   void proposesALargeEntryAtOnceAfterTheWaitingOnes() {
-    IntStream.of(1, 2, 1 << 20).forEach(byteCount -> submit(byteCount, 7));
+    for (int byteCount : new int[] {1, 2, 1 << 20}) {
+      var _ = queue.submit(new byte[byteCount]);
+    }
 
     assertThat(proposals).map(proposal -> proposal.command().length).containsExactly(1, 2, 1 << 20);
-  }
-
-  private ProposalQueue.Submission submit(int byteCount, long key) {
-    return queue.submit(new byte[byteCount], List.of(new LockSet(1, new long[] {key})), false);
   }
 }

@@ -227,7 +227,7 @@ final class DataStatementRunner {
                   transactions.getTemporaryTables().recordChange(statement, bound, context);
                   activity.getCanceller().checkCancellation();
                   context.sequences().finishStatement(true);
-                  context.transaction().flush();
+                  context.finishWrites();
                   locked.recordReads();
                 });
       } catch (SqlException failure) {

@@ -69,7 +69,7 @@ final class WriteRetrier {
     long switchNanos = 0;
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
-      context.transaction().setUsesBackgroundWrites(!isAutocommit);
+
       if (savepoint != null) {
         context.transaction().setRestartPoint(savepoint);
       }

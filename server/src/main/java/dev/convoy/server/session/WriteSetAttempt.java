@@ -254,7 +254,7 @@ final class WriteSetAttempt {
                     member -> outcomesByPosition.put(member.position(), outcomes.next()));
               }
             });
-    context.transaction().flush();
+    context.finishWrites();
   }
 
   /** Returns whether the sets may take another statement. Raises 53200, which splits them. */

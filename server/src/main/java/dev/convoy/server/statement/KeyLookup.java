@@ -73,7 +73,7 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
         resources.close();
       }
     }
-    return result == null ? null : new LocalWrite(context, result, resources);
+    return result == null ? null : new LocalWrite(result, resources);
   }
 
   @Override

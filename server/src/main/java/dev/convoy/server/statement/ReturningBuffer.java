@@ -40,12 +40,6 @@ final class ReturningBuffer {
     }
   }
 
-  void replaceRows(List<Batch> rows) {
-    batches.clear();
-    byteCount = 0;
-    rows.forEach(this::addRows);
-  }
-
   /** Closing the result releases the memory. */
   BatchSource openRows() {
     return Concatenation.defer(() -> BatchSource.of(batches), reservation::close);

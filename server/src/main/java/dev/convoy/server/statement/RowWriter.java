@@ -243,17 +243,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
       UnaryOperator<Batch> selector,
       Consumer<Batch> writer) {
     try (BatchSource source = openQuery(write.query())) {
-      long rowCount = consumeRows(source, selector, writer.andThen(returning::addRows));
-      List<Batch> finalRows =
-          source instanceof LocalWrite local
-              ? local.resolveConflicts(write, batch -> writer.accept(selector.apply(batch)))
-              : null;
-      if (finalRows != null) {
-        returning.replaceRows(finalRows);
-        rowCount = finalRows.stream().mapToLong(Batch::getRowCount).sum();
-        context.trace().setRowCount(rowCount);
-      }
-      return rowCount;
+      return consumeRows(source, selector, writer.andThen(returning::addRows));
     }
   }
 

@@ -285,4 +285,13 @@ public record StatementContext(
   void sendNotice(String message) {
     client.sendNotice(SqlState.SUCCESSFUL_COMPLETION, message);
   }
+
+  /** Waits until the statement's writes so far can no longer fail by themselves. */
+  public void finishWrites() {
+    if (trace.endsTransaction()) {
+      transaction.flush();
+    } else {
+      transaction.bufferWrites();
+    }
+  }
 }

@@ -122,7 +122,7 @@ record UpsertChecks(
     }
     try {
       long rowCount = action.getAsLong();
-      context.transaction().flush();
+      context.finishWrites();
       return rowCount;
     } catch (SqlException failure) {
       if (failure.getState() == SqlState.UNIQUE_VIOLATION

@@ -17,7 +17,6 @@ import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredTable;
-import dev.convoy.storage.write.PreparePreview;
 import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
@@ -115,18 +114,6 @@ public final class ReplicaStore implements AutoCloseable {
       runner.startLoggedCompaction(recentByteLimit);
     }
     return result;
-  }
-
-  /** See {@link PreparePreview#predictResult}. */
-  public Optional<CommandResult> predictResult(ShardCommand.Prepare prepare) {
-    synchronized (commandLock) {
-      try {
-        return isClosed ? Optional.empty() : PreparePreview.predictResult(state, prepare);
-      } catch (SqlException _) {
-        // Applying the prepare reports the corrupt block.
-        return Optional.empty();
-      }
-    }
   }
 
   private ReplicaState getOpenState() {

@@ -1,6 +1,5 @@
 package dev.convoy.storage.write;
 
-import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlException;
@@ -26,7 +25,7 @@ final class OwnWritesScan implements BatchSource {
 
   /** Returns the stamp that an abort decides first. Raises 40001 unless all writes are pending. */
   static @Nullable WriteStamp findFirstStamp(
-      ReadSnapshot snapshot, TableDescriptor table, @Nullable TransactionState transaction) {
+      ReadSnapshot snapshot, @Nullable TransactionState transaction) {
     WriteStamp firstStamp = null;
     long fingerprint = 0;
     for (Map.Entry<Integer, WriteStamp> write :
@@ -38,7 +37,7 @@ final class OwnWritesScan implements BatchSource {
         fingerprint += ReadSnapshot.hashWriteNumber(write.getKey());
       }
     }
-    if (!snapshot.matchesFingerprint(fingerprint, table)) {
+    if (fingerprint != snapshot.writeFingerprint()) {
       throw createAbortedError();
     }
     return firstStamp;

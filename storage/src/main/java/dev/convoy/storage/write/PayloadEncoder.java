@@ -185,7 +185,7 @@ public final class PayloadEncoder {
     return new Batch(rows.getRowCount(), vectors);
   }
 
-  static Batch selectPrimaryKey(TableDescriptor table, Batch rows) {
+  private static Batch selectPrimaryKey(TableDescriptor table, Batch rows) {
     return rows.selectColumns(table.primaryKey().stream().mapToInt(Integer::intValue).toArray());
   }
 

@@ -283,7 +283,7 @@ final class PrepareExecution {
    * Omits the successors of {@code deletedRowIds}, which take over a key that was never free. After
    * an earlier delete, the transaction may have inserted the key again.
    */
-  static Batch selectNewKeys(Batch keys, Vector rowIds, long[] deletedRowIds) {
+  private static Batch selectNewKeys(Batch keys, Vector rowIds, long[] deletedRowIds) {
     long[] sortedIds = SearchKeys.ofValues(deletedRowIds).getValues();
     long[] ids = ((LongVector) rowIds.flatten()).getValues();
     int[] rows = new int[keys.getRowCount()];

@@ -376,9 +376,7 @@ public final class ReplicaState {
   public BatchSource startScan(ReadSnapshot snapshot, ScanRequest request, ScanTask task) {
     TransactionId own = snapshot.transaction();
     WriteStamp firstOwnStamp =
-        own == null
-            ? null
-            : OwnWritesScan.findFirstStamp(snapshot, request.table(), transactions.get(own));
+        own == null ? null : OwnWritesScan.findFirstStamp(snapshot, transactions.get(own));
     ScanFilter filter = new ScanFilter(request);
     while (true) {
       long initialResolvedVersion = resolvedVersion;

@@ -1,0 +1,78 @@
+package dev.convoy.cluster.gateway;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that one statement has locked in the memory of their leaders, and the rows that it
+ * found. They tell which of its writes cannot fail. Not thread-safe.
+ */
+final class StatementLocks {
+  /** The id of the row with each of the {@link KeyHashes}; null if the key is absent. */
+  private final Map<Long, @Nullable Long> rowIdsByKey = new HashMap<>();
+
+  private final Map<Long, Long> keysByRowId = new HashMap<>();
+
+  /** Call before {@link #addRows}. */
+  void addKeys(long[] keyHashes) {
+    for (long hash : keyHashes) {
+      rowIdsByKey.putIfAbsent(hash, null);
+    }
+  }
+
+  /** Ignores a row whose key is not locked. */
+  void addRows(long[] keyHashes, long[] rowIds) {
+    for (int row = 0; row < keyHashes.length; row++) {
+      if (rowIdsByKey.containsKey(keyHashes[row])) {
+        rowIdsByKey.put(keyHashes[row], rowIds[row]);
+        keysByRowId.put(rowIds[row], keyHashes[row]);
+      }
+    }
+  }
+
+  boolean containsKeys(long[] keyHashes) {
+    return Arrays.stream(keyHashes).allMatch(rowIdsByKey::containsKey);
+  }
+
+  /**
+   * Returns the keys that the writes of one table change. Returns null if a shard could reject
+   * them: if a row is not locked or is deleted twice, or if an inserted key is not free or not
+   * locked.
+   */
+  long @Nullable [] findChangedKeys(List<ShardWrite> writes, long[] insertedKeys) {
+    Set<Long> deletedKeys = new HashSet<>();
+    LongStream.Builder changedKeys = LongStream.builder();
+    for (ShardWrite entry : writes) {
+      if (entry.write().checkedRowIds().length > 0) {
+        return null;
+      }
+      for (long rowId : entry.write().deletedRowIds()) {
+        Long key = keysByRowId.get(rowId);
+        if (key == null || !deletedKeys.add(key)) {
+          return null;
+        }
+        changedKeys.add(key);
+      }
+    }
+    for (long key : insertedKeys) {
+      if (!deletedKeys.contains(key)) {
+        if (!rowIdsByKey.containsKey(key) || rowIdsByKey.get(key) != null) {
+          return null;
+        }
+        changedKeys.add(key);
+      }
+    }
+    return changedKeys.build().toArray();
+  }
+
+  void clear() {
+    rowIdsByKey.clear();
+    keysByRowId.clear();
+  }
+}
