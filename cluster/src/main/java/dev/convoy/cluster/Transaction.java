@@ -12,6 +12,7 @@ import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,14 @@ public interface Transaction extends AutoCloseable {
    * the earlier schema changes, but not the writes that follow. The caller closes it.
    */
   Snapshot acquireSnapshot();
+
+  /**
+   * Locks the keys of {@code reads}, also absent ones, and returns their current rows, with the
+   * writes of the earlier statements. A key that the statement does not write is released when it
+   * ends. If a row has changed since the statement's {@code snapshot}, this {@linkplain
+   * #advanceSnapshot advances} it. Throws 54000, and keeps the locks, if the rows exceed 24 MiB.
+   */
+  LockedRows lockRows(Snapshot snapshot, List<KeyedRead> reads);
 
   /** Inserts {@code rows}, which has the table's columns in order. NOT NULL is not checked here. */
   void insertRows(TableDescriptor table, Batch rows);

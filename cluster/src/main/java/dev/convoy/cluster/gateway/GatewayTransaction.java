@@ -1,6 +1,8 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.KeyedRead;
+import dev.convoy.cluster.LockedRows;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.Transaction;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -46,6 +49,7 @@ final class GatewayTransaction implements Transaction {
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final TransactionLocks locks;
   private final TransactionReads reads;
+  private final RowLocks rowLocks;
   private WriteAdmission.@Nullable Permit permit;
 
   private record SavedState(
@@ -77,6 +81,7 @@ final class GatewayTransaction implements Transaction {
     this.gateway = gateway;
     context = new TransactionContext(gateway, isolationLevel);
     locks = new TransactionLocks(gateway, context);
+    rowLocks = new RowLocks(gateway, context);
     reads = new TransactionReads(gateway, context);
     schema = new TransactionSchema(gateway, context, this::isTableWritten, memory);
     writes = new TransactionWrites(gateway, context, schema, maintainedIndexes, memory, encoder);
@@ -150,6 +155,26 @@ final class GatewayTransaction implements Transaction {
           tableId -> latestVersions.getOrDefault(tableId, 0L) <= context.getMetadata().version());
     }
     return tableIds;
+  }
+
+  @Override
+  public LockedRows lockRows(Snapshot snapshot, List<KeyedRead> keyedReads) {
+    Participants participants = context.getParticipants();
+    participants.awaitBackgroundWrites(_ -> true, false);
+    int statementNumber = context.getStatementNumber();
+    LockedRows rows =
+        rowLocks.lockRows(
+            statementNumber,
+            keyedReads,
+            CompletableFuture.completedFuture(context.getMetadata()),
+            (metadata, groupId) ->
+                participants.createReadToken(metadata, groupId, statementNumber));
+    if (rows.hasChanged()) {
+      MetadataSnapshot latest = gateway.getMetadataReader().getLatestMetadata();
+      ((GatewaySnapshot) snapshot).advanceTo(latest);
+      context.setMetadata(latest);
+    }
+    return rows;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.optimizer.binder.BoundQuery;
@@ -108,22 +109,10 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
   @Override
   public void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer) {
     int shardCount = context.snapshot().getShardMap().shardCount();
-    RowPartitioner partitioner = new RowPartitioner(shardCount);
-    partitioner.partitionRows(
-        computeShardIndexes(scan.table(), keys, shardCount), keys.getRowCount());
     List<SqlType> keyTypes = keys.getTypes();
-    Map<Integer, Batch> keysByShard = new HashMap<>();
-    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-      if (partitioner.getRowCount(shardIndex) > 0) {
-        BatchBuilder shardKeys = new BatchBuilder(keyTypes);
-        shardKeys.appendSelected(
-            keys,
-            partitioner.getRows(),
-            partitioner.getOffset(shardIndex),
-            partitioner.getRowCount(shardIndex));
-        keysByShard.put(shardIndex, shardKeys.toBatch());
-      }
-    }
+    Map<Integer, Batch> keysByShard =
+        new KeyedRead(scan.table(), scan.ordinals(), keys)
+            .partitionKeys(shardCount, selectReplicatedShard(scan.table(), shardCount));
     Map<Integer, CompletableFuture<Supplier<BatchSource>>> lookups = new TreeMap<>();
     context
         .session()
@@ -152,16 +141,10 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
   }
 
   /** Every shard has all rows of a replicated table. */
-  private int[] computeShardIndexes(TableDescriptor table, Batch keys, int shardCount) {
-    if (table.distribution() == TableDistribution.SHARDED) {
-      return ShardFunction.getShards(
-          keys.getVector(table.primaryKey().indexOf(table.shardKey())), shardCount);
-    }
-    int[] shardIndexes = new int[keys.getRowCount()];
-    Arrays.fill(
-        shardIndexes,
-        IntStream.range(0, shardCount).filter(this::hasLocalReplica).findFirst().orElse(0));
-    return shardIndexes;
+  private int selectReplicatedShard(TableDescriptor table, int shardCount) {
+    return table.distribution() == TableDistribution.SHARDED
+        ? 0
+        : IntStream.range(0, shardCount).filter(this::hasLocalReplica).findFirst().orElse(0);
   }
 
   private boolean hasLocalReplica(int shardIndex) {
