@@ -12,7 +12,6 @@ import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
