@@ -32,6 +32,14 @@ public interface Transaction extends AutoCloseable {
    */
   Snapshot acquireSnapshot();
 
+  /**
+   * Locks the keys of {@code reads}, also absent ones, and returns their current rows, with the
+   * writes of the earlier statements. A key that the statement does not write is released when it
+   * ends. If a row has changed since the statement's {@code snapshot}, this {@linkplain
+   * #advanceSnapshot advances} it. Throws 54000, and keeps the locks, if the rows exceed 24 MiB.
+   */
+  LockedRows lockRows(Snapshot snapshot, List<KeyedRead> reads);
+
   /** Inserts {@code rows}, which has the table's columns in order. NOT NULL is not checked here. */
   void insertRows(TableDescriptor table, Batch rows);
 
