@@ -159,7 +159,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public LockedRows lockRows(Snapshot snapshot, List<KeyedRead> keyedReads) {
     Participants participants = context.getParticipants();
-    participants.awaitBackgroundWrites(_ -> true, false);
+    keyedReads.forEach(read -> writes.prepareLookup(read.table(), read.keys()));
     int statementNumber = context.getStatementNumber();
     LockedRows rows =
         rowLocks.lockRows(
