@@ -77,6 +77,19 @@ public interface Transaction extends AutoCloseable {
   void bufferWrites();
 
   /**
+   * Adds {@code upsert} to the write buffer, whose flush locks and reads its rows. The caller must
+   * not change its input afterwards. Returns false, and does nothing, under REPEATABLE READ or a
+   * lock timeout, if a key repeats, or if an index could refuse a row.
+   */
+  boolean tryDeferUpsert(DeferredUpsert upsert);
+
+  /**
+   * As {@link #flush}, if an upsert is deferred. A flush during a statement advances its snapshot,
+   * and throws 40001 if the schema has changed, so call this before one that cannot run again.
+   */
+  void flushDeferredUpserts();
+
+  /**
    * Stores small writes as segments before they would exceed a shard's limit, which raises 54000.
    * For a caller that cannot commit more often.
    */

@@ -31,6 +31,7 @@ final class GatewaySnapshot implements Snapshot {
   private final MetadataReader.PinnedMetadata pinned;
   private volatile MetadataSnapshot metadata;
   private volatile long privateVersion;
+  private volatile boolean isOpen = true;
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
@@ -184,7 +185,7 @@ final class GatewaySnapshot implements Snapshot {
   @Override
   public void awaitOwnWrites() {
     if (ownWrites != null) {
-      ownWrites.writes().flushBuffer();
+      ownWrites.writes().prepareScan();
     }
   }
 
@@ -200,8 +201,13 @@ final class GatewaySnapshot implements Snapshot {
     return catalog.schema();
   }
 
+  boolean isOpen() {
+    return isOpen;
+  }
+
   @Override
   public void close() {
+    isOpen = false;
     pinned.pin().close();
   }
 }

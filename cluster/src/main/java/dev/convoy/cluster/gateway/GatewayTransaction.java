@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.LockedRows;
@@ -82,7 +83,9 @@ final class GatewayTransaction implements Transaction {
     rowLocks = new RowLocks(gateway, context);
     reads = new TransactionReads(gateway, context);
     schema = new TransactionSchema(gateway, context, this::isTableWritten, memory);
-    writes = new TransactionWrites(gateway, context, schema, maintainedIndexes, memory, encoder);
+    writes =
+        new TransactionWrites(
+            gateway, context, schema, maintainedIndexes, rowLocks, memory, encoder);
     indexes = new TransactionIndexes(context, schema, writes, maintainedIndexes);
     commit = new TransactionCommit(gateway, context, schema, writes, indexes);
   }
@@ -103,8 +106,13 @@ final class GatewayTransaction implements Transaction {
       if (!context.isRepeatableRead()) {
         writes.checkWrittenTables();
       }
-      return new GatewaySnapshot(
-          gateway, pinned, context.findParticipants().map(this::describeOwnWrites).orElse(null));
+      GatewaySnapshot snapshot =
+          new GatewaySnapshot(
+              gateway,
+              pinned,
+              context.findParticipants().map(this::describeOwnWrites).orElse(null));
+      context.setSnapshot(snapshot);
+      return snapshot;
     } catch (SqlException e) {
       pinned.pin().close();
       throw checkLocksAfterConflict(e);
@@ -158,16 +166,8 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public LockedRows lockRows(Snapshot snapshot, List<KeyedRead> keyedReads) {
-    Participants participants = context.getParticipants();
-    keyedReads.forEach(read -> writes.prepareLookup(read.table(), read.keys()));
-    int statementNumber = context.getStatementNumber();
     LockedRows rows =
-        rowLocks.lockRows(
-            statementNumber,
-            keyedReads,
-            CompletableFuture.completedFuture(context.getMetadata()),
-            (metadata, groupId) ->
-                participants.createReadToken(metadata, groupId, statementNumber));
+        writes.lockRows(keyedReads, CompletableFuture.completedFuture(context.getMetadata()));
     if (rows.hasChanged()) {
       MetadataSnapshot latest = gateway.getMetadataReader().getLatestMetadata();
       ((GatewaySnapshot) snapshot).advanceTo(latest);
@@ -187,6 +187,16 @@ final class GatewayTransaction implements Transaction {
       reads.checkDelete(table.tableId());
     }
     writes.updateRows(table, addresses, newRows);
+  }
+
+  @Override
+  public boolean tryDeferUpsert(DeferredUpsert upsert) {
+    return !reads.mayRefuseDelete(upsert.table().tableId()) && writes.tryDeferUpsert(upsert);
+  }
+
+  @Override
+  public void flushDeferredUpserts() {
+    writes.flushDeferredUpserts();
   }
 
   @Override

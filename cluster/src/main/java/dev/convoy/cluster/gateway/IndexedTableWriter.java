@@ -4,6 +4,8 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.convoy.cluster.KeyedRead;
+import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
@@ -16,6 +18,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.KeyIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class IndexedTableWriter {
 
   private static final long MAX_KEY_BYTES = 1 << 20;
+
+  /** More rows pay for a round of replication, and are not worth a second search for their keys. */
+  private static final int MAX_LOCKED_INSERT_COUNT = 2048;
 
   private final WriteContext context;
   private final TableDescriptor descriptor;
@@ -76,14 +82,8 @@ final class IndexedTableWriter {
     addressOrdinals =
         Suppliers.memoize(
             () ->
-                RowAddress.listOrdinals(
-                    Lists.transform(allIndexes, IndexState::descriptor),
-                    index ->
-                        Ints.asList(
-                            new IndexProjection(
-                                    descriptor, index, context.gateway().getPredicateBinder())
-                                .listPredicateOrdinals()),
-                    true));
+                listAddressOrdinals(
+                    descriptor, allIndexes, context.gateway().getPredicateBinder()));
     // After the writers have read their spread keys: a dropped index has lost the newest ones.
     indexes.removeIf(IndexWriter::isIndexDropped);
     uniqueWriters.retainAll(indexes);
@@ -93,6 +93,17 @@ final class IndexedTableWriter {
             descriptor,
             (rows, shardIndex) ->
                 indexes.forEach(index -> index.insertTableRows(rows, shardIndex)));
+  }
+
+  /**
+   * Returns the {@link RowAddress#listOrdinals columns} that an update needs for {@code indexes}.
+   */
+  static List<Integer> listAddressOrdinals(
+      TableDescriptor table, List<IndexState> indexes, PredicateBinder binder) {
+    return RowAddress.listOrdinals(
+        Lists.transform(indexes, IndexState::descriptor),
+        index -> Ints.asList(new IndexProjection(table, index, binder).listPredicateOrdinals()),
+        true);
   }
 
   void insertRows(Batch rows, int shardKeyOrdinal) {
@@ -139,21 +150,24 @@ final class IndexedTableWriter {
   }
 
   /** Returns the primary keys of the inserted rows, or null if the writes cannot be buffered. */
-  synchronized @Nullable Batch findInsertedKeys() {
+  private synchronized @Nullable Batch findInsertedKeys() {
     // A duplicate in a unique index must fail its own statement.
     return insertedKeys == null || !uniqueIndexes.isEmpty() ? null : insertedKeys.toBatch();
   }
 
-  /** Returns whether a lock on each inserted key would let the writes be buffered. */
-  boolean onlyInsertsKeys() {
-    return !hasDeletes
-        && !descriptor.primaryKey().isEmpty()
-        && descriptor.distribution() == TableDistribution.SHARDED
-        && !table.hasSentRows();
-  }
-
-  TableDescriptor getDescriptor() {
-    return descriptor;
+  /** Returns the read that locks the keys of a small INSERT, unless {@code locks} has them. */
+  @Nullable KeyedRead findMissingLocks(StatementLocks locks) {
+    Batch keys = findInsertedKeys();
+    return keys == null
+            || keys.getRowCount() == 0
+            || keys.getRowCount() > MAX_LOCKED_INSERT_COUNT
+            || hasDeletes
+            || table.hasSentRows()
+            || descriptor.distribution() != TableDistribution.SHARDED
+            || locks.containsKeys(KeyHashes.hashKeys(descriptor, keys))
+            || new KeyIndex(keys).getDuplicateRow() != KeyIndex.NOT_FOUND
+        ? null
+        : new KeyedRead(descriptor, descriptor.primaryKey(), keys);
   }
 
   /** A key must be deleted from a unique index before another row takes it. */

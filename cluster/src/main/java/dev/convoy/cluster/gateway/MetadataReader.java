@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.lock.NodeLockTable;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
@@ -7,6 +8,7 @@ import dev.convoy.cluster.metadata.MetadataUpdate;
 import dev.convoy.cluster.raft.Futures;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +29,10 @@ final class MetadataReader {
 
   /** The era of the metadata group in which {@link #metadata} was read. */
   private volatile long metadataEra;
+
+  /** The greatest result of {@link #getOldestVersion}. */
+  @GuardedBy("this")
+  private long releasedVersion;
 
   /** Keeps the horizon at or below a version. */
   final class Pin implements AutoCloseable {
@@ -69,6 +75,11 @@ final class MetadataReader {
     return new PinnedMetadata(pinned, new Pin(pinned.version()));
   }
 
+  /** Pins {@code earlier}, unless this node has allowed the horizon to pass it. */
+  synchronized Optional<PinnedMetadata> tryPin(MetadataSnapshot earlier) {
+    return earlier.version() >= releasedVersion ? Optional.of(pin(earlier)) : Optional.empty();
+  }
+
   MetadataSnapshot getLatestMetadata() {
     return metadata;
   }
@@ -83,6 +94,7 @@ final class MetadataReader {
     for (Pin pin : pins) {
       oldestVersion = Math.min(oldestVersion, pin.version);
     }
+    releasedVersion = Math.max(releasedVersion, oldestVersion);
     return oldestVersion;
   }
 

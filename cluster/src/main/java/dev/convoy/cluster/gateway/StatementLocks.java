@@ -1,5 +1,10 @@
 package dev.convoy.cluster.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cluster.KeyedRead;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,19 +24,23 @@ final class StatementLocks {
 
   private final Map<Long, Long> keysByRowId = new HashMap<>();
 
-  /** Call before {@link #addRows}. */
-  void addKeys(long[] keyHashes) {
-    for (long hash : keyHashes) {
-      rowIdsByKey.putIfAbsent(hash, null);
+  /** {@code rows} is the result of {@code read}. They count only if they have their ids. */
+  void addRead(KeyedRead read, List<Batch> rows) {
+    int rowIdIndex = read.ordinals().indexOf(TableDescriptor.ROW_ID_ORDINAL);
+    if (rowIdIndex < 0 && rows.stream().anyMatch(batch -> batch.getRowCount() > 0)) {
+      return;
     }
-  }
-
-  /** Ignores a row whose key is not locked. */
-  void addRows(long[] keyHashes, long[] rowIds) {
-    for (int row = 0; row < keyHashes.length; row++) {
-      if (rowIdsByKey.containsKey(keyHashes[row])) {
-        rowIdsByKey.put(keyHashes[row], rowIds[row]);
-        keysByRowId.put(rowIds[row], keyHashes[row]);
+    for (long hash : KeyHashes.hashKeys(read.table(), read.keys())) {
+      rowIdsByKey.put(hash, null);
+    }
+    for (Batch batch : rows) {
+      long[] keyHashes = KeyHashes.hashKeys(read.table(), batch);
+      for (int row = 0; row < keyHashes.length; row++) {
+        if (rowIdsByKey.containsKey(keyHashes[row])) {
+          Long rowId = (Long) requireNonNull(batch.getVector(rowIdIndex).getValue(row));
+          rowIdsByKey.put(keyHashes[row], rowId);
+          keysByRowId.put(rowId, keyHashes[row]);
+        }
       }
     }
   }

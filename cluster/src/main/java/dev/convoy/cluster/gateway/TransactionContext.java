@@ -21,6 +21,10 @@ final class TransactionContext {
   private long lossBoundary;
 
   private MetadataReader.@Nullable PinnedMetadata repeatableMetadata;
+
+  /** The snapshot of the current statement, which may have been closed. */
+  private @Nullable GatewaySnapshot snapshot;
+
   private volatile @Nullable Participants participants;
   private final LockWaits lockWaits = new LockWaits();
 
@@ -111,6 +115,33 @@ final class TransactionContext {
       metadata = Futures.await(gateway.readMetadata());
     }
     return metadata;
+  }
+
+  /**
+   * Pins the snapshot of the current statement. If that has ended and the horizon may have passed
+   * it, takes the latest one instead.
+   */
+  MetadataReader.Pin pinMetadata() {
+    MetadataReader reader = gateway.getMetadataReader();
+    MetadataReader.PinnedMetadata pinned =
+        reader.tryPin(getMetadata()).orElseGet(reader::readPinned);
+    metadata = pinned.metadata();
+    return pinned.pin();
+  }
+
+  void setSnapshot(GatewaySnapshot current) {
+    snapshot = current;
+  }
+
+  /**
+   * Moves a running statement to the version at which deferred upserts have read their rows, and
+   * throws 40001 if the schema has changed. Otherwise it could see both a write of its transaction
+   * and a version of that row which another has replaced in between.
+   */
+  void advanceOpenSnapshot() {
+    if (snapshot != null && snapshot.isOpen() && snapshot.getVersion() != getMetadata().version()) {
+      snapshot.advanceTo(getMetadata());
+    }
   }
 
   /** The pin of the statement's earlier snapshot covers {@code later}. */

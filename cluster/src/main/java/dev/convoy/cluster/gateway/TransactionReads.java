@@ -86,6 +86,16 @@ final class TransactionReads {
     }
   }
 
+  /** Returns false only if {@link #checkDelete} would pass. */
+  boolean mayRefuseDelete(long tableId) {
+    try {
+      checkDelete(tableId);
+      return false;
+    } catch (SqlException _) {
+      return true;
+    }
+  }
+
   private void checkMigrations(RelationDescriptor target, MetadataSnapshot latest) {
     if (rowVersions.containsKey(target.relationId())
         && !hasChanged(requireNonNull(definitions.get(target.relationId())), latest)) {

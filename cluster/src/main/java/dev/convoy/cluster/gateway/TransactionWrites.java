@@ -2,15 +2,22 @@ package dev.convoy.cluster.gateway;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.DeferredUpsert;
+import dev.convoy.cluster.KeyedRead;
+import dev.convoy.cluster.LockedRows;
+import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.KeyIndex;
 import dev.convoy.types.vector.Vector;
 import java.util.HashSet;
 import java.util.List;
@@ -19,10 +26,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one transaction inserts and deletes. */
@@ -31,6 +41,7 @@ final class TransactionWrites {
   private final TransactionContext context;
   private final TransactionSchema schema;
   private final MaintainedIndexes maintainedIndexes;
+  private final RowLocks rowLocks;
   private final WriteMemory.Account memory;
   private final Executor encoder;
 
@@ -63,8 +74,10 @@ final class TransactionWrites {
       TransactionContext context,
       TransactionSchema schema,
       MaintainedIndexes maintainedIndexes,
+      RowLocks rowLocks,
       WriteMemory.Account memory,
       Executor encoder) {
+    this.rowLocks = rowLocks;
     this.gateway = gateway;
     this.context = context;
     this.schema = schema;
@@ -155,7 +168,7 @@ final class TransactionWrites {
         || !RangeDeleter.isApplicable(table, ordinal, indexes)) {
       return OptionalLong.empty();
     }
-    flushBuffer();
+    prepareScan();
     awaitReservations(table, null);
     Runnable beforeWrite =
         () -> {
@@ -200,6 +213,10 @@ final class TransactionWrites {
   }
 
   WriteContext createWriteContext() {
+    return createWriteContext(context::getStatementNumber);
+  }
+
+  private WriteContext createWriteContext(IntSupplier statementNumber) {
     requireUnchangedShardMap();
     shardMapVersion = context.getMetadata().shardMap().version();
     return new WriteContext(
@@ -208,7 +225,7 @@ final class TransactionWrites {
         getBuffer(),
         memory,
         lastWriteNumber,
-        context::getStatementNumber,
+        statementNumber,
         context.getMetadata(),
         this::spreadKeys,
         encoder);
@@ -216,20 +233,82 @@ final class TransactionWrites {
 
   private IndexedTableWriter getWriter(TableDescriptor table) {
     context.requireOpen();
+    context.advanceOpenSnapshot();
     return writers.computeIfAbsent(
-        table.tableId(),
-        tableId -> {
-          List<IndexState> indexes = schema.getSchema().listIndexes(tableId);
-          maintainedIndexes.recordWrite(tableId, indexes);
-          if (table.distribution() == TableDistribution.REPLICATED) {
-            copyCounts.put(tableId, context.getMetadata().shardMap().shardCount());
-          }
-          context
-              .getCommittedSchema()
-              .findTable(tableId)
-              .ifPresent(committed -> committedTableNames.put(tableId, committed.name()));
-          return new IndexedTableWriter(createWriteContext(), table, indexes, maintainedIndexes);
-        });
+        table.tableId(), _ -> createWriter(table, context::getStatementNumber));
+  }
+
+  private IndexedTableWriter createWriter(TableDescriptor table, IntSupplier statementNumber) {
+    List<IndexState> indexes = schema.getSchema().listIndexes(table.tableId());
+    maintainedIndexes.recordWrite(table.tableId(), indexes);
+    if (table.distribution() == TableDistribution.REPLICATED) {
+      copyCounts.put(table.tableId(), context.getMetadata().shardMap().shardCount());
+    }
+    recordTableName(table.tableId());
+    return new IndexedTableWriter(
+        createWriteContext(statementNumber), table, indexes, maintainedIndexes);
+  }
+
+  private void recordTableName(long tableId) {
+    context
+        .getCommittedSchema()
+        .findTable(tableId)
+        .ifPresent(committed -> committedTableNames.put(tableId, committed.name()));
+  }
+
+  /** See {@link Transaction#tryDeferUpsert}. */
+  boolean tryDeferUpsert(DeferredUpsert upsert) {
+    context.requireOpen();
+    TableDescriptor table = upsert.table();
+    if (context.isRepeatableRead()
+        || context.getLockWaits().hasLockTimeout()
+        || upsert.getRowCount() > WriteBuffer.getMaxStatementRowCount()
+        || !schema.getSchema().listIndexes(table.tableId()).stream()
+            .allMatch(index -> acceptsAnyRow(table, index.descriptor()))
+        || new KeyIndex(upsert.selectKeys()).getDuplicateRow() != KeyIndex.NOT_FOUND) {
+      return false;
+    }
+    long[] keyHashes = KeyHashes.hashRows(table, upsert.input());
+    flushIfBuffered(keyHashes);
+    getBuffer().addUpsert(new WriteBuffer.Upsert(context.getStatementNumber(), keyHashes, upsert));
+    recordTableName(table.tableId());
+    // Counted now, so that the commit notices an upsert that was never evaluated.
+    recordChange(new CommitRequest.TableChange(table.tableId(), upsert.getRowCount(), 0));
+    return true;
+  }
+
+  private boolean acceptsAnyRow(TableDescriptor table, IndexDescriptor index) {
+    return !index.isUnique()
+        && (index.predicateSql() == null
+            || (index.hasCurrentPredicate()
+                && !ExpressionFailures.needsGuard(
+                    new IndexProjection(table, index, gateway.getPredicateBinder())
+                        .getPredicate())));
+  }
+
+  /** See {@link IndexedTableWriter#listAddressOrdinals}. */
+  List<Integer> listAddressOrdinals(TableDescriptor table) {
+    return IndexedTableWriter.listAddressOrdinals(
+        table, schema.getSchema().listIndexes(table.tableId()), gateway.getPredicateBinder());
+  }
+
+  /**
+   * Buffers or prepares what {@code producer} writes, as writes of the statement of {@code entry}.
+   */
+  void writeUpsert(
+      WriteBuffer.Upsert entry, StatementLocks locks, Consumer<IndexedTableWriter> producer) {
+    TableDescriptor table = entry.upsert().table();
+    IndexedTableWriter writer = createWriter(table, entry::statementNumber);
+    producer.accept(writer);
+    writer.finish(locks).forEach(change -> changes.addChange(entry.statementNumber(), change));
+    changes.addChange(
+        entry.statementNumber(),
+        new CommitRequest.TableChange(table.tableId(), -entry.upsert().getRowCount(), 0));
+    Participants participants = context.getParticipants();
+    participants.await(participants.drain());
+    if (getBuffer().isFull()) {
+      getBuffer().sendWrites();
+    }
   }
 
   private IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys) {
@@ -288,10 +367,42 @@ final class TransactionWrites {
 
   /** See {@link Transaction#bufferWrites}. */
   void bufferWrites() {
+    if (!context.isRepeatableRead()) {
+      lockInsertedKeys();
+    }
     finishWriters();
     if (findBuffer().filter(WriteBuffer::isFull).isPresent()) {
       flushBuffer();
     }
+  }
+
+  private void lockInsertedKeys() {
+    List<KeyedRead> reads =
+        writers.values().stream()
+            .map(writer -> writer.findMissingLocks(statementLocks))
+            .filter(Objects::nonNull)
+            .toList();
+    if (!reads.isEmpty()) {
+      var _ = lockRows(reads, CompletableFuture.completedFuture(context.getMetadata()));
+    }
+  }
+
+  /** See {@link RowLocks#lockRows}. The current statement may buffer its writes to these keys. */
+  LockedRows lockRows(List<KeyedRead> reads, CompletableFuture<MetadataSnapshot> snapshot) {
+    reads.forEach(read -> prepareLookup(read.table(), read.keys()));
+    Participants participants = context.getParticipants();
+    int statementNumber = context.getStatementNumber();
+    LockedRows rows =
+        rowLocks.lockRows(
+            statementNumber,
+            reads,
+            snapshot,
+            (metadata, groupId) ->
+                participants.createReadToken(metadata, groupId, statementNumber));
+    for (int index = 0; index < reads.size(); index++) {
+      statementLocks.addRead(reads.get(index), rows.rowsByRead().get(index));
+    }
+    return rows;
   }
 
   /** Waits until all writes are prepared. */
@@ -303,12 +414,38 @@ final class TransactionWrites {
   /** As {@link #flush}, once no statement can be rolled back. */
   void flushForCommit() {
     finishWriters();
+    evaluateUpserts();
     findBuffer().ifPresent(WriteBuffer::sendMergedWrites);
   }
 
+  /** Call before the current statement reads rows that it does not name by key. */
+  void prepareScan() {
+    flushBuffer();
+    context.advanceOpenSnapshot();
+  }
+
   /** Waits until the writes of the statements that have ended are prepared. */
-  void flushBuffer() {
+  private void flushBuffer() {
+    evaluateUpserts();
     findBuffer().ifPresent(WriteBuffer::sendWrites);
+  }
+
+  /** See {@link Transaction#flushDeferredUpserts}. */
+  void flushDeferredUpserts() {
+    if (!listUpserts().isEmpty()) {
+      flush();
+    }
+  }
+
+  private List<WriteBuffer.Upsert> listUpserts() {
+    return findBuffer().map(WriteBuffer::listUpserts).orElse(List.of());
+  }
+
+  private void evaluateUpserts() {
+    List<WriteBuffer.Upsert> upserts = findBuffer().map(WriteBuffer::takeUpserts).orElse(List.of());
+    if (!upserts.isEmpty()) {
+      new UpsertEvaluator(gateway, context, this, rowLocks).evaluateUpserts(upserts);
+    }
   }
 
   private void flushIfBuffered(long[] keyHashes) {
@@ -321,8 +458,14 @@ final class TransactionWrites {
   void prepareLookup(TableDescriptor table, Batch keys) {
     if (!isBufferEmpty()) {
       flushIfBuffered(KeyHashes.hashKeys(table, keys));
-      getBuffer().startLookups();
+      startLookups();
     }
+    context.advanceOpenSnapshot();
+  }
+
+  /** See {@link WriteBuffer#startLookups}. */
+  void startLookups() {
+    getBuffer().startLookups();
   }
 
   /**
@@ -359,8 +502,16 @@ final class TransactionWrites {
     return List.copyOf(tableChanges.values());
   }
 
+  /** Includes the indexes that the deferred upserts will change. */
   Set<Long> getChangedTableIds() {
-    return Set.copyOf(tableChanges.keySet());
+    Set<Long> tableIds = new HashSet<>(tableChanges.keySet());
+    for (WriteBuffer.Upsert entry : listUpserts()) {
+      schema
+          .getSchema()
+          .listIndexes(entry.upsert().table().tableId())
+          .forEach(index -> tableIds.add(index.descriptor().getIndexId()));
+    }
+    return tableIds;
   }
 
   void removeChanges(long tableId) {

@@ -1,10 +1,12 @@
 package dev.convoy.cluster.gateway;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.runtime.Limits;
 import dev.convoy.types.SqlException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +55,36 @@ final class WriteBuffer {
   }
 
   /** What one statement has added for one table. */
-  private record Entry(int statementNumber, long[] keyHashes, List<ShardWrite> writes) {
-    long estimateBytes() {
+  sealed interface Entry {
+    int statementNumber();
+
+    /** Returns the {@link KeyHashes} of the table rows. */
+    long[] keyHashes();
+
+    long estimateBytes();
+  }
+
+  /** Encoded writes to rows that the transaction has locked, and to their index rows. */
+  private record LockedWrites(int statementNumber, long[] keyHashes, List<ShardWrite> writes)
+      implements Entry {
+    @Override
+    public long estimateBytes() {
       return BYTES_PER_KEY * keyHashes.length + ShardWrite.estimateBytes(writes);
+    }
+  }
+
+  /** An upsert that has neither locked nor read its rows. */
+  record Upsert(int statementNumber, long[] keyHashes, DeferredUpsert upsert) implements Entry {
+    @Override
+    public long estimateBytes() {
+      return BYTES_PER_KEY * keyHashes.length + upsert.input().getRetainedBytes();
+    }
+
+    Upsert selectRange(int firstRow, int endRow) {
+      return new Upsert(
+          statementNumber,
+          Arrays.copyOfRange(keyHashes, firstRow, endRow),
+          upsert.selectRange(firstRow, endRow));
     }
   }
 
@@ -83,7 +113,10 @@ final class WriteBuffer {
   @GuardedBy("this")
   private CompletableFuture<Boolean> timer = CompletableFuture.completedFuture(false);
 
-  /** A prepare after the horizon has passed the drop of its index would create that again. */
+  /**
+   * Null unless there are encoded writes. One that arrived after the horizon has passed the drop of
+   * its index would create that again.
+   */
   @GuardedBy("this")
   private MetadataReader.@Nullable Pin pin;
 
@@ -107,10 +140,32 @@ final class WriteBuffer {
    */
   void addWrites(
       int statementNumber, long[] hashes, List<ShardWrite> writes, MetadataSnapshot metadata) {
-    runBetweenFlushes(() -> addEntry(new Entry(statementNumber, hashes, writes), metadata));
+    runBetweenFlushes(
+        () -> {
+          addEntry(new LockedWrites(statementNumber, hashes, writes));
+          startTimer(metadata);
+        });
   }
 
-  private synchronized void addEntry(Entry entry, MetadataSnapshot metadata) {
+  /** The buffer must have none of its keys. */
+  void addUpsert(Upsert upsert) {
+    runBetweenFlushes(() -> addEntry(upsert));
+  }
+
+  synchronized List<Upsert> listUpserts() {
+    return entries.stream().filter(Upsert.class::isInstance).map(Upsert.class::cast).toList();
+  }
+
+  /** Removes the deferred upserts. The caller adds their writes, or makes the transaction fail. */
+  List<Upsert> takeUpserts() {
+    List<Upsert> upserts = listUpserts();
+    if (!upserts.isEmpty()) {
+      runBetweenFlushes(() -> removeEntries(Upsert.class::isInstance));
+    }
+    return upserts;
+  }
+
+  private synchronized void startTimer(MetadataSnapshot metadata) {
     if (pin == null) {
       pin = metadataReader.pin(metadata).pin();
       timer =
@@ -127,6 +182,9 @@ final class WriteBuffer {
                 }
               });
     }
+  }
+
+  private synchronized void addEntry(Entry entry) {
     entries.add(entry);
     for (long hash : entry.keyHashes()) {
       keyHashes.add(hash);
@@ -201,12 +259,19 @@ final class WriteBuffer {
     List<ShardWrite> writes;
     CompletableFuture<Void> end = new CompletableFuture<>();
     synchronized (this) {
-      if (!expectedStates.contains(state)) {
+      if (!expectedStates.contains(state) || pin == null) {
         return;
       }
       state = State.FLUSHING;
       flushEnd = end;
-      writes = entries.stream().flatMap(entry -> entry.writes().stream()).toList();
+      writes =
+          entries.stream()
+              .flatMap(
+                  entry ->
+                      entry instanceof LockedWrites locked
+                          ? locked.writes().stream()
+                          : Stream.empty())
+              .toList();
     }
     var _ =
         CompletableFuture.completedFuture(writes)
@@ -215,7 +280,7 @@ final class WriteBuffer {
             .whenComplete(
                 (_, cause) -> {
                   if (cause == null) {
-                    removeEntries(_ -> true);
+                    removeEntries(LockedWrites.class::isInstance);
                   } else {
                     participants.failTransaction(SqlException.from(cause));
                     close();
@@ -258,7 +323,7 @@ final class WriteBuffer {
         }
       }
     }
-    if (pin != null && entries.isEmpty()) {
+    if (pin != null && entries.stream().noneMatch(LockedWrites.class::isInstance)) {
       pin.close();
       pin = null;
       timer.complete(false);

@@ -68,6 +68,7 @@ public sealed interface BoundStatement
    *     of an earlier written row
    * @param keepsKeys whether each row that replaces another has its primary key, and its values in
    *     all unique indexes
+   * @param deferrableUpsert null unless the write may lock and read its rows after its statement
    */
   record Write(
       WriteKind kind,
@@ -77,8 +78,22 @@ public sealed interface BoundStatement
       List<String> returningNames,
       List<ConflictKey> conflictKeys,
       boolean mayRepeatKeys,
-      boolean keepsKeys)
+      boolean keepsKeys,
+      @Nullable DeferrableUpsert deferrableUpsert)
       implements BoundStatement {
+    Write withDeferrableUpsert(@Nullable DeferrableUpsert upsert) {
+      return new Write(
+          kind,
+          table,
+          query,
+          deletesRows,
+          returningNames,
+          conflictKeys,
+          mayRepeatKeys,
+          keepsKeys,
+          upsert);
+    }
+
     public boolean hasConflictClause() {
       return !conflictKeys.isEmpty();
     }

@@ -198,6 +198,7 @@ final class ConflictBinder {
       List<SortKey> order,
       boolean hasDistinctKeys,
       BiFunction<List<Column>, List<Column>, Action> actionBinder) {
+    PlanNode source = builder.getPlan();
     List<Column> violations = computeViolations(builder, proposedRow);
     // A join does not keep the order of the proposed rows.
     List<SortKey> rowOrder =
@@ -291,20 +292,26 @@ final class ConflictBinder {
           builder.computeColumn(
               PlanBuilder.createGuarded(new IsNull(violations.getFirst()), address.getFirst())));
     }
-    return writes.createWrite(
-        BoundStatement.WriteKind.INSERT,
-        builder,
-        address,
-        row,
-        writes.createNamespace(writes.targetName, row),
-        returning,
-        new WriteBinder.Conflicts(isWritten, conflictKeys, false, rowOrder),
-        writes.listKeyOrdinals().stream()
-            .allMatch(
-                ordinal ->
-                    updatedRow.get(ordinal).equals(existingRow.get(ordinal))
-                        || (conflictKey.ordinals().contains(ordinal)
-                            && updatedRow.get(ordinal).equals(proposedRow.get(ordinal)))));
+    BoundStatement.Write write =
+        writes.createWrite(
+            BoundStatement.WriteKind.INSERT,
+            builder,
+            address,
+            row,
+            writes.createNamespace(writes.targetName, row),
+            returning,
+            new WriteBinder.Conflicts(isWritten, conflictKeys, false, rowOrder),
+            writes.listKeyOrdinals().stream()
+                .allMatch(
+                    ordinal ->
+                        updatedRow.get(ordinal).equals(existingRow.get(ordinal))
+                            || (conflictKey.ordinals().contains(ordinal)
+                                && updatedRow.get(ordinal).equals(proposedRow.get(ordinal)))));
+    return updatesRows && onConflict.where() == null && returning.isEmpty() && write.keepsKeys()
+        ? write.withDeferrableUpsert(
+            new DeferrableUpsertBinder(writes, proposedRow, existingRow)
+                .tryBind(source, updatedRow))
+        : write;
   }
 
   /**

@@ -20,6 +20,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,10 @@ final class WriteBinder {
   Column createStatementIndex() {
     statementIndex = context.ids.createColumn("statement_index", SqlType.BIGINT);
     return statementIndex;
+  }
+
+  Optional<Column> findStatementIndex() {
+    return Optional.ofNullable(statementIndex);
   }
 
   /** Returns the columns of the primary key, and those that unique indexes use. */
@@ -235,6 +240,7 @@ final class WriteBinder {
         List.copyOf(returningNames),
         conflicts == null ? List.of() : conflicts.keys(),
         conflicts != null && conflicts.mayRepeatKeys(),
-        keepsKeys);
+        keepsKeys,
+        null);
   }
 }

@@ -72,6 +72,7 @@ final class DataStatementRunner {
   /** Runs a read. Its snapshot stays open until its rows are closed. */
   StatementResult.Rows runRead(
       StatementTrace trace, Function<StatementContext, StatementResult.Rows> read) {
+    transactions.flushDeferredUpserts();
     StatementContext context = contexts.openContext(trace);
     try {
       StatementResult.Rows rows = read.apply(context);
@@ -119,6 +120,9 @@ final class DataStatementRunner {
         && successor == Successor.SYNC
         && transactions.isImplicitAndUnused()) {
       transactions.checkInBlock("LOCK TABLE");
+    }
+    if (!(statement instanceof Statement.Merge || PreparedQuery.isRowWrite(statement))) {
+      transactions.flushDeferredUpserts();
     }
     createdIndex = null;
     StatementResult result;

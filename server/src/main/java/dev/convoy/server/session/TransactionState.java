@@ -164,6 +164,13 @@ final class TransactionState {
     return transaction;
   }
 
+  /** See {@link Transaction#flushDeferredUpserts}. A cancellation ends the wait. */
+  void flushDeferredUpserts() {
+    if (transaction != null && hasWrites) {
+      activity.getCanceller().runWatchingWrites(transaction, transaction::flushDeferredUpserts);
+    }
+  }
+
   /** Returns a snapshot for describing a statement, without starting to use the transaction. */
   Snapshot acquireCatalogSnapshot() {
     return transaction == null ? cluster.acquireSnapshot() : transaction.acquireSnapshot();

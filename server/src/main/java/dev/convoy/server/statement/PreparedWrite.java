@@ -2,6 +2,7 @@ package dev.convoy.server.statement;
 
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.DeferrableUpsert;
 import dev.convoy.optimizer.binder.SqlFunction;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.syntax.Statement;
@@ -41,6 +42,9 @@ public final class PreparedWrite {
   private final BoundStatement.Write write;
   private final LocalPlan plan;
 
+  /** Computes the input of the {@link DeferrableUpsert}, if there is one. */
+  private final @Nullable LocalPlan deferredPlan;
+
   /**
    * What the plan's parameters stand for: parameters of the statement, their casts, and readings of
    * the clock.
@@ -49,7 +53,12 @@ public final class PreparedWrite {
 
   private boolean hasHadLargeArguments;
 
-  private PreparedWrite(BoundStatement.Write write, LocalPlan plan, List<Expression> arguments) {
+  private PreparedWrite(
+      BoundStatement.Write write,
+      LocalPlan plan,
+      @Nullable LocalPlan deferredPlan,
+      List<Expression> arguments) {
+    this.deferredPlan = deferredPlan;
     this.write = write;
     this.plan = plan;
     this.arguments = arguments;
@@ -75,26 +84,30 @@ public final class PreparedWrite {
         return null;
       }
       Map<Expression, Column> columnsByArgument = new LinkedHashMap<>();
-      PlanNode generic =
-          replaceArguments(
-              write.query().plan(),
-              node -> {
-                if (node.type().hasObjectNames()
-                    || node.type().getScalarType().equals(SqlType.NAME)) {
-                  isReusable.set(false);
-                }
-                return isArgument(node)
-                    ? columnsByArgument.computeIfAbsent(
-                        node, _ -> write.query().ids().createColumn("argument", node.type()))
-                    : null;
-              });
-      LocalPlan plan =
-          isReusable.get()
-              ? LocalPlan.tryCompile(generic, List.copyOf(columnsByArgument.values()), evaluation)
-              : null;
+      Function<Expression, @Nullable Column> replacer =
+          node -> {
+            if (node.type().hasObjectNames() || node.type().getScalarType().equals(SqlType.NAME)) {
+              isReusable.set(false);
+            }
+            return isArgument(node)
+                ? columnsByArgument.computeIfAbsent(
+                    node, _ -> write.query().ids().createColumn("argument", node.type()))
+                : null;
+          };
+      PlanNode generic = replaceArguments(write.query().plan(), replacer);
+      DeferrableUpsert upsert = write.deferrableUpsert();
+      PlanNode deferredInput = upsert == null ? null : replaceArguments(upsert.input(), replacer);
+      List<Column> columns = List.copyOf(columnsByArgument.values());
+      LocalPlan plan = isReusable.get() ? LocalPlan.tryCompile(generic, columns, evaluation) : null;
       return plan == null
           ? null
-          : new PreparedWrite(write, plan, List.copyOf(columnsByArgument.keySet()));
+          : new PreparedWrite(
+              write,
+              plan,
+              deferredInput == null
+                  ? null
+                  : LocalPlan.tryCompile(deferredInput, columns, evaluation),
+              List.copyOf(columnsByArgument.keySet()));
     } catch (SqlException | EvaluationContext.MissingClockException _) {
       Cancellation.checkCancellation();
       return null;
@@ -141,7 +154,9 @@ public final class PreparedWrite {
 
   /** Returns false once the plan's buffers may be large. */
   public boolean isSmall() {
-    return !hasHadLargeArguments && plan.isSmall();
+    return !hasHadLargeArguments
+        && plan.isSmall()
+        && (deferredPlan == null || deferredPlan.isSmall());
   }
 
   /**
@@ -161,6 +176,12 @@ public final class PreparedWrite {
     } catch (SqlException _) {
       Cancellation.checkCancellation();
       return null;
+    }
+    UpsertDeferral deferral = UpsertDeferral.tryCreate(context, write);
+    StatementResult deferred =
+        deferral == null || deferredPlan == null ? null : deferral.tryDefer(deferredPlan, values);
+    if (deferred != null) {
+      return deferred;
     }
     try (BatchSource rows = new KeyLookup(context).tryRunPlan(plan, values)) {
       return rows == null ? null : new RowWriter(context, rows).runWrite(write);

@@ -47,6 +47,12 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   }
 
   public StatementResult runWrite(BoundStatement.Write write) {
+    UpsertDeferral deferral =
+        computedRows == null ? UpsertDeferral.tryCreate(context, write) : null;
+    StatementResult deferred = deferral == null ? null : deferral.tryDefer();
+    if (deferred != null) {
+      return deferred;
+    }
     TimeRangeDelete range = computedRows == null ? TimeRangeDelete.find(write, context) : null;
     if (range != null) {
       prepareToWrite();
@@ -151,6 +157,11 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
     new SchemaWriter(context).prepareCopy(copy.table());
     WriteTarget target = WriteTarget.open(context, copy.table());
+    if (!(target instanceof ResidentTarget) && context.snapshot().hasOwnWrites()) {
+      // The threads of the loader would otherwise compare their keys with the write buffer.
+      prepareToWrite();
+      context.transaction().flush();
+    }
     // The COPY that marks a table has no rows, and a restored check may call an invalid function.
     target.setChecks(
         context.settings().isEnabled(Setting.RESTORE_MARKS_TABLES)
@@ -197,7 +208,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     return rowCount;
   }
 
-  private List<TableConstraint.Check> listChecks(TableDescriptor table) {
+  List<TableConstraint.Check> listChecks(TableDescriptor table) {
     return context.snapshot().getCatalog().listConstraints(table, TableConstraint.Check.class);
   }
 
@@ -323,7 +334,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     target.updateRows(addresses, rows);
   }
 
-  private void checkRows(WriteTarget target, Batch rows) {
+  void checkRows(WriteTarget target, Batch rows) {
     TableDescriptor table = target.table;
     NotNullConstraint.checkRows(table, rows);
     target.enforceChecks(rows);
