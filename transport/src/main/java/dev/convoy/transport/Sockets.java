@@ -156,6 +156,9 @@ final class Sockets implements AutoCloseable {
     channel
         .config()
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10));
+    if (LinkDelayHandler.CONFIGURED_DELAY.isPositive()) {
+      channel.pipeline().addLast(new LinkDelayHandler(LinkDelayHandler.CONFIGURED_DELAY));
+    }
     if (Epoll.isAvailable()) {
       channel.pipeline().addLast(delayedAcks);
     }
