@@ -38,6 +38,6 @@ add_node_cpu() {
 }
 
 run_driver=(taskset --cpu-list "$driver_cores" "$convoy" bench freight)
-"${run_driver[@]}" load "${freight[@]}" --indexes 2>&1 | tail -n 1
+"${run_driver[@]}" load "${freight[@]}" --indexes --jobs $((node_count * core_count > 8 ? node_count * core_count : 8)) 2>&1 | tail -n 1
 run_load() { "${run_driver[@]}" run "${freight[@]}" --scratch "$scratch" "$@" | add_node_cpu; }
 run_each_load "$@"

@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Starts a new local cluster, until the script that sources this file exits. Each node has its own cores, and the driver the rest. Needs Linux.
 #   NODES (3), NODE_CORES (three quarters of the cores, divided by NODES),
-#   SHARDS (12), MEMORY (24g per node), PORT (5544), SCRATCH (a new temporary directory), SERVER (the launcher of the nodes; this checkout's)
+#   SHARDS (12), MEMORY (24g per node), PORT (5544), DELAY_MS (0; between the nodes, each way),
+#   SCRATCH (a new temporary directory), SERVER (the launcher of the nodes; this checkout's)
 
 repository=$(dirname "$(dirname "${BASH_SOURCE[0]}")")
 convoy=$repository/bin/convoy
@@ -40,9 +41,13 @@ run_each_load() {
   ((status == 0))
 }
 
-"$server" cluster start --directory "$scratch/cluster" --nodes "$node_count" --shards "${SHARDS:-12}" --port "$port" \
+CONVOY_JAVA_OPTIONS="${CONVOY_JAVA_OPTIONS:-} -Dconvoy.linkDelayMillis=${DELAY_MS:-0}" \
+  "$server" cluster start --directory "$scratch/cluster" --nodes "$node_count" --shards "${SHARDS:-12}" --port "$port" \
   --memory "${MEMORY:-24g}" --cores "$core_count" >/dev/null
 mapfile -t node_pids < <("$server" cluster status --directory "$scratch/cluster" --json | grep -oE '"pid": *[0-9]+' | grep -oE '[0-9]+')
 for index in "${!node_pids[@]}"; do
-  taskset --all-tasks --cpu-list --pid "$(list_cores $((index * core_count)) "$core_count")" "${node_pids[index]}" >/dev/null
+  # taskset fails if a thread ends meanwhile.
+  until taskset --all-tasks --cpu-list --pid "$(list_cores $((index * core_count)) "$core_count")" "${node_pids[index]}" >/dev/null; do
+    kill -0 "${node_pids[index]}"
+  done
 done

@@ -61,6 +61,19 @@ final class LiveLoadTest {
   }
 
   @Test
+  void checksSaturatingWritersThatOverlap() {
+    assertThat(
+            runBenchmark(
+                    RUN
+                        + " --duration 4 --saturate changes --change-rows 200 --frequent-key-share 0.2 --series 2")
+                .getCheckedOutput()
+                .strip())
+        .containsPattern("completed: [1-9]\\d* changed rows")
+        .contains("lag p99 ms")
+        .endsWith("saturated (checked)");
+  }
+
+  @Test
   void repeatsTheTransactionsOfAKilledNode() throws Exception {
     CompletableFuture<CommandResult> run =
         CompletableFuture.supplyAsync(

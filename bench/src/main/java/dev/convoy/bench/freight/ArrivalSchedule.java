@@ -80,7 +80,7 @@ final class ArrivalSchedule {
     return templates.stream().mapToDouble(QueryTemplate::weight).sum();
   }
 
-  private static QueryTemplate drawTemplate(RandomGenerator random, List<QueryTemplate> templates) {
+  static QueryTemplate drawTemplate(RandomGenerator random, List<QueryTemplate> templates) {
     double remainingWeight = random.nextDouble(sumWeights(templates));
     for (QueryTemplate template : templates) {
       remainingWeight -= template.weight();

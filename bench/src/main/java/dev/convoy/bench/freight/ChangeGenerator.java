@@ -24,8 +24,11 @@ import java.util.random.RandomGenerator;
 final class ChangeGenerator {
   private static final double UPDATE_FRACTION = 0.75;
   private static final double INSERT_FRACTION = 0.20;
-  private static final double FREQUENT_KEY_FRACTION = 0.01;
   private static final int FREQUENT_KEY_COUNT = 1000;
+
+  /** Below 1, so that a transaction with more updates than frequent keys can draw others. */
+  private static final double MAX_FREQUENT_KEY_SHARE = 0.99;
+
   private static final int SHIPMENTS_PER_INVOICE = 4;
   private static final int INSERT_CYCLE_LENGTH = SHIPMENTS_PER_INVOICE + 1;
   private static final long MIN_SHIPMENT_COUNT = 10_000;
@@ -51,6 +54,20 @@ final class ChangeGenerator {
     rows = RowGenerator.createUnbounded(data);
   }
 
+  /** Throws unless a transaction of {@code shape} easily finds distinct keys in {@code data}. */
+  static void checkShape(DataSet data, ChangeShape shape) {
+    if (shape.rowCount() < 1 || shape.rowCount() > data.getShipmentCount() / 10) {
+      throw new IllegalArgumentException(
+          "--change-rows %d: expected 1 to %d, a tenth of the shipments"
+              .formatted(shape.rowCount(), data.getShipmentCount() / 10));
+    }
+    if (!(shape.frequentKeyShare() >= 0 && shape.frequentKeyShare() <= MAX_FREQUENT_KEY_SHARE)) {
+      throw new IllegalArgumentException(
+          "--frequent-key-share %s: expected 0 to %s"
+              .formatted(shape.frequentKeyShare(), MAX_FREQUENT_KEY_SHARE));
+    }
+  }
+
   /** Returns the kind of each of the {@code rowCount} changes of the transaction {@code seed}. */
   static List<RowChange.Kind> drawKinds(long seed, int rowCount) {
     return new SplittableRandom(~seed)
@@ -72,7 +89,7 @@ final class ChangeGenerator {
     List<RowChange> changes = new ArrayList<>();
     Set<Map.Entry<FactTable, Long>> changedKeys = new HashSet<>();
     long insertIndex = intent.firstInsertIndex();
-    for (RowChange.Kind kind : drawKinds(intent.seed(), intent.rowCount())) {
+    for (RowChange.Kind kind : drawKinds(intent.seed(), intent.shape().rowCount())) {
       if (kind == RowChange.Kind.INSERT) {
         changes.add(createInsert(insertIndex++, buffer));
         continue;
@@ -80,7 +97,7 @@ final class ChangeGenerator {
       StoredRow row;
       do {
         row =
-            kind == RowChange.Kind.UPDATE && random.nextDouble() < FREQUENT_KEY_FRACTION
+            kind == RowChange.Kind.UPDATE && random.nextDouble() < intent.shape().frequentKeyShare()
                 ? drawRow(new SplittableRandom(random.nextInt(FREQUENT_KEY_COUNT)), kind, 0, buffer)
                 : drawRow(random, kind, intent.committedInsertCount(), buffer);
       } while (!changedKeys.add(Map.entry(row.table(), row.shipmentId())));

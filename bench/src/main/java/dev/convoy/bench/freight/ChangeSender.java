@@ -27,6 +27,7 @@ final class ChangeSender implements WriteSender {
 
   private final DriverPart part;
   private final ChangeForm form;
+  private final ChangeShape shape;
   private final ConnectionPool pool;
   private final ChangeGenerator generator;
   private final NavigableSet<Long> uncommittedInsertIndexes = new TreeSet<>();
@@ -39,12 +40,14 @@ final class ChangeSender implements WriteSender {
       DataSet data,
       DriverPart part,
       ChangeForm form,
+      ChangeShape shape,
       ConnectionPool pool,
       ChangeLedger ledger,
       RunRecorder recorder)
       throws SQLException, InterruptedException {
     this.part = part;
     this.form = form;
+    this.shape = shape;
     this.pool = pool;
     generator = new ChangeGenerator(data, part);
     nextInsertIndex = ledger.getInsertCount(part);
@@ -84,7 +87,7 @@ final class ChangeSender implements WriteSender {
     Event.ChangeIntent intent =
         new Event.ChangeIntent(
             seed,
-            form.getRowsPerTransaction(),
+            shape,
             part,
             nextInsertIndex,
             getCommittedInsertCount(),

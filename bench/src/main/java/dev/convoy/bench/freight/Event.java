@@ -3,6 +3,7 @@ package dev.convoy.bench.freight;
 import dev.convoy.bench.client.Sql;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One line of a run log. */
 sealed interface Event {
@@ -10,7 +11,12 @@ sealed interface Event {
   List<Object> getFields();
 
   /** The first line of a log. The logs of several drivers with one {@code name} form one run. */
-  record Start(String name, DataSet data, double queriesPerMinute, int durationSeconds)
+  record Start(
+      String name,
+      DataSet data,
+      double queriesPerMinute,
+      int durationSeconds,
+      double changedRowsPerSecond)
       implements Event {
     @Override
     public List<Object> getFields() {
@@ -22,7 +28,8 @@ sealed interface Event {
           data.seed(),
           queriesPerMinute,
           durationSeconds,
-          data.samplingInterval());
+          data.samplingInterval(),
+          changedRowsPerSecond);
     }
   }
 
@@ -45,7 +52,15 @@ sealed interface Event {
     static final String CHANGE_KIND = "change";
 
     boolean isQuery() {
-      return !kind.equals(WRITE_KIND) && !kind.equals(CHANGE_KIND);
+      return !kind.equals(WRITE_KIND) && !isChange();
+    }
+
+    boolean isChange() {
+      return kind.equals(CHANGE_KIND);
+    }
+
+    boolean isQueryOf(Predicate<QueryTemplate> predicate) {
+      return isQuery() && predicate.test(QueryTemplate.findByPrefix(kind));
     }
 
     double getEndSeconds() {
@@ -144,7 +159,7 @@ sealed interface Event {
    */
   record ChangeIntent(
       long seed,
-      int rowCount,
+      ChangeShape shape,
       DriverPart part,
       long firstInsertIndex,
       long committedInsertCount,
@@ -152,13 +167,21 @@ sealed interface Event {
       implements Event {
     long getEndInsertIndex() {
       return firstInsertIndex
-          + Collections.frequency(ChangeGenerator.drawKinds(seed, rowCount), RowChange.Kind.INSERT);
+          + Collections.frequency(
+              ChangeGenerator.drawKinds(seed, shape.rowCount()), RowChange.Kind.INSERT);
     }
 
     @Override
     public List<Object> getFields() {
       return List.of(
-          "change", seed, rowCount, part, firstInsertIndex, committedInsertCount, precedingVersion);
+          "change",
+          seed,
+          shape.rowCount(),
+          part,
+          firstInsertIndex,
+          committedInsertCount,
+          precedingVersion,
+          shape.frequentKeyShare());
     }
   }
 
@@ -203,7 +226,8 @@ sealed interface Event {
                   Long.parseLong(fields[4]),
                   fields.length > 7 ? Integer.parseInt(fields[7]) : 1),
               Double.parseDouble(fields[5]),
-              Integer.parseInt(fields[6]));
+              Integer.parseInt(fields[6]),
+              fields.length > 8 ? Double.parseDouble(fields[8]) : 0);
       case "timing" ->
           new Timing(
               fields[1],
@@ -232,7 +256,11 @@ sealed interface Event {
       case "change" ->
           new ChangeIntent(
               Long.parseLong(fields[1]),
-              Integer.parseInt(fields[2]),
+              new ChangeShape(
+                  Integer.parseInt(fields[2]),
+                  fields.length > 7
+                      ? Double.parseDouble(fields[7])
+                      : ChangeShape.DEFAULT_FREQUENT_KEY_SHARE),
               new DriverPart.Converter().convert(fields[3]),
               Long.parseLong(fields[4]),
               Long.parseLong(fields[5]),

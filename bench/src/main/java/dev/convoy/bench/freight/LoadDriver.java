@@ -6,6 +6,7 @@ import java.sql.SQLRecoverableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,61 +25,88 @@ final class LoadDriver {
   private final ConnectionPool portalPool;
   private final WriteSender writes;
   private final RunRecorder recorder;
+  private final double portalSampleFraction;
 
+  /**
+   * @param portalSampleFraction the share of the portal queries whose counters and answers are
+   *     logged, at the cost of a second statement
+   */
   LoadDriver(
       DataSet data,
       ConnectionPool queryPool,
       ConnectionPool portalPool,
       WriteSender writes,
-      RunRecorder recorder) {
+      RunRecorder recorder,
+      double portalSampleFraction) {
     this.data = data;
     this.queryPool = queryPool;
     this.portalPool = portalPool;
     this.writes = writes;
     this.recorder = recorder;
+    this.portalSampleFraction = portalSampleFraction;
   }
 
   /**
    * Returns when every statement has finished.
    *
-   * @param portalSampleFraction the share of the portal queries whose counters and answers are
-   *     logged, at the cost of a second statement
+   * @param loops run beside the arrivals
    */
   void runSchedule(
-      List<ArrivalSchedule.Arrival> arrivals, double portalSampleFraction, RandomGenerator random)
+      List<ArrivalSchedule.Arrival> arrivals, List<Callable<?>> loops, RandomGenerator random)
       throws InterruptedException, ExecutionException {
-    List<Future<?>> statements = new ArrayList<>();
+    List<Future<?>> tasks = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      loops.forEach(loop -> tasks.add(executor.submit(loop)));
       for (ArrivalSchedule.Arrival arrival : arrivals) {
         Thread.sleep(
             Duration.ofNanos((long) (-1e6 * recorder.getMillisecondsSince(arrival.seconds()))));
-        if (arrival.templates().isEmpty()) {
-          statements.add(
-              executor.submit(writes.createTask(recorder, arrival.seconds(), random.nextLong())));
-        }
-        QueryParameters page =
-            arrival.isPortalPage()
-                ? QueryParameters.drawPage(random, data, writes.getEndId())
-                : null;
-        for (QueryTemplate template : arrival.templates()) {
-          QueryParameters parameters =
-              page != null
-                  ? page
-                  : QueryParameters.draw(random, data, writes.getEndId(), COLD_FRACTION);
-          boolean isSampled = page == null || random.nextDouble() < portalSampleFraction;
-          statements.add(
-              executor.submit(
-                  () ->
-                      recorder.logTiming(
-                          template.name(),
-                          arrival.seconds(),
-                          () -> executeQuery(arrival.seconds(), template, parameters, isSampled))));
-        }
+        createStatements(arrival, random).forEach(task -> tasks.add(executor.submit(task)));
       }
     }
-    for (Future<?> statement : statements) {
-      statement.get();
+    for (Future<?> task : tasks) {
+      task.get();
     }
+  }
+
+  /**
+   * Returns a task that sends one statement after the other until {@code endSeconds}: queries of
+   * {@code templates}, or writes if that is empty.
+   */
+  Callable<?> createLoop(List<QueryTemplate> templates, int endSeconds, RandomGenerator random) {
+    return () -> {
+      for (double seconds; (seconds = recorder.getMillisecondsSince(0) / 1000) < endSeconds; ) {
+        List<QueryTemplate> drawn =
+            templates.isEmpty()
+                ? templates
+                : List.of(ArrivalSchedule.drawTemplate(random, templates));
+        createStatements(new ArrivalSchedule.Arrival(seconds, drawn), random).getFirst().call();
+      }
+      return null;
+    };
+  }
+
+  private List<Callable<Event.Timing>> createStatements(
+      ArrivalSchedule.Arrival arrival, RandomGenerator random) {
+    if (arrival.templates().isEmpty()) {
+      return List.of(writes.createTask(recorder, arrival.seconds(), random.nextLong()));
+    }
+    QueryParameters page =
+        arrival.isPortalPage() ? QueryParameters.drawPage(random, data, writes.getEndId()) : null;
+    List<Callable<Event.Timing>> statements = new ArrayList<>();
+    for (QueryTemplate template : arrival.templates()) {
+      QueryParameters parameters =
+          page != null
+              ? page
+              : QueryParameters.draw(random, data, writes.getEndId(), COLD_FRACTION);
+      boolean isSampled = page == null || random.nextDouble() < portalSampleFraction;
+      statements.add(
+          () ->
+              recorder.logTiming(
+                  template.name(),
+                  arrival.seconds(),
+                  () -> executeQuery(arrival.seconds(), template, parameters, isSampled)));
+    }
+    return statements;
   }
 
   /**

@@ -40,8 +40,7 @@ final class Report {
     queries = selectQueries(template -> !template.isPortal());
     dashboards = selectQueries(QueryTemplate::isDashboard);
     portalQueries = selectQueries(QueryTemplate::isPortal);
-    changes =
-        timings.stream().filter(timing -> timing.kind().equals(Event.Timing.CHANGE_KIND)).toList();
+    changes = timings.stream().filter(Event.Timing::isChange).toList();
     commits =
         Event.selectKind(events, Event.ChangeCommit.class).stream()
             .filter(
@@ -53,22 +52,19 @@ final class Report {
   }
 
   private List<Event.Timing> selectQueries(Predicate<QueryTemplate> predicate) {
-    return timings.stream()
-        .filter(
-            timing -> timing.isQuery() && predicate.test(QueryTemplate.findByPrefix(timing.kind())))
-        .toList();
+    return timings.stream().filter(timing -> timing.isQueryOf(predicate)).toList();
   }
 
   /**
    * Returns a description of each of {@code limits} that the run exceeded. It must also have had no
-   * error, and have nearly reached {@code changeRate}.
+   * error, and have nearly reached the offered change rate.
    */
-  List<String> listExceededLimits(LiveLimits limits, double changeRate) {
+  List<String> listExceededLimits(LiveLimits limits) {
     return Stream.of(
             Optional.of((timings.size() - selectSuccesses(timings).size()) + " statements failed")
                 .filter(_ -> hasErrors()),
             Optional.of("only " + computeChangeRate() + " rows a second changed")
-                .filter(_ -> computeChangeRate() < MIN_REACHED_FRACTION * changeRate),
+                .filter(_ -> computeChangeRate() < MIN_REACHED_FRACTION * getOfferedChangeRate()),
             describeExcess("dashboard", dashboards, limits.dashboardMilliseconds),
             describeExcess("portal", portalQueries, limits.portalMilliseconds),
             describeExcess("lag", changes, limits.lagMilliseconds))
@@ -84,6 +80,27 @@ final class Report {
             String.format(
                 Locale.ROOT, "%s p99 %.0f ms exceeds %d ms", label, p99, limitMilliseconds))
         : Optional.empty();
+  }
+
+  double getOfferedChangeRate() {
+    return starts.stream().mapToDouble(Event.Start::changedRowsPerSecond).sum();
+  }
+
+  private String formatCompletedRates() {
+    return String.format(
+        Locale.ROOT,
+        "completed: %d changed rows a second, %.0f transactions a second, %.0f portal queries a second, %.0f templates a minute",
+        computeChangeRate(),
+        (double) commits.size() / starts.getFirst().durationSeconds(),
+        computeCompletedRate(portalQueries),
+        60 * computeCompletedRate(queries));
+  }
+
+  /** Returns the statements a second that have begun and succeeded within the measured period. */
+  private double computeCompletedRate(List<Event.Timing> group) {
+    double durationSeconds = starts.getFirst().durationSeconds();
+    return group.stream().filter(timing -> timing.getEndSeconds() < durationSeconds).count()
+        / durationSeconds;
   }
 
   boolean hasErrors() {
@@ -167,6 +184,7 @@ final class Report {
               + "; "
               + formatDrift("lag", changes));
     }
+    lines.add(formatCompletedRates());
     lines.add("queries sent again after their connection broke: " + resendCount);
     lines.add(
         "queries above their round-trip bound: "

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Prints the reports of logged runs. */
@@ -18,8 +19,11 @@ public final class ReportCommand implements Callable<Integer> {
   @Option(names = "--results", description = "The directory of the run logs.")
   private Path resultsDirectory = Path.of(RunLog.DEFAULT_DIRECTORY);
 
+  @Mixin private ReportOptions reportOptions = new ReportOptions();
+
   @Override
   public Integer call() throws IOException {
+    reportOptions.checkOptions();
     Map<String, List<Event>> runs = new TreeMap<>();
     for (Path log : RunLog.listLogs(resultsDirectory)) {
       List<Event> events = RunLog.readEvents(log);
@@ -30,7 +34,13 @@ public final class ReportCommand implements Callable<Integer> {
     if (runs.isEmpty()) {
       throw new IllegalArgumentException("--results " + resultsDirectory + " holds no run log");
     }
-    runs.values().forEach(events -> System.out.println(new Report(events).formatText() + "\n"));
+    for (List<Event> events : runs.values()) {
+      Report report = reportOptions.printReport(events);
+      if (report.getOfferedChangeRate() > 0) {
+        var _ = reportOptions.checkLimits(report);
+      }
+      System.out.println();
+    }
     return 0;
   }
 }

@@ -11,17 +11,20 @@ import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -39,6 +42,7 @@ import picocli.CommandLine.Option;
 public final class RunCommand implements Callable<Integer> {
   private static final double DEFAULT_WRITE_RATE = 100;
   private static final double SAMPLED_PORTAL_QUERIES_PER_SECOND = 20;
+  private static final double SAMPLED_SHARE_OF_SATURATED_PORTAL = 0.005;
 
   enum CacheSetting {
     OFF,
@@ -51,6 +55,7 @@ public final class RunCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions cluster = new ConnectionOptions();
   @Mixin private DataOptions dataOptions = new DataOptions();
   @Mixin private LiveOptions live = new LiveOptions();
+  @Mixin private ReportOptions reportOptions = new ReportOptions();
   @Mixin private AnswerVerification verification = new AnswerVerification();
 
   @Option(names = "--rate", split = ",", description = "Queries a minute, over all drivers.")
@@ -109,6 +114,12 @@ public final class RunCommand implements Callable<Integer> {
           "Names the runs. The drivers of one run must use the same name. Default: the time.")
   private @Nullable String name;
 
+  @Option(
+      names = "--start-at",
+      paramLabel = "EPOCH_SECONDS",
+      description = "When the first warm-up begins, so that several drivers measure one period.")
+  private @Nullable Long startEpochSeconds;
+
   @Override
   public Integer call() throws Exception {
     if (durationSeconds < 1
@@ -128,35 +139,44 @@ public final class RunCommand implements Callable<Integer> {
                 DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss", Locale.ROOT)
                     .format(LocalDateTime.now(ZoneOffset.UTC)));
     live.checkOptions();
+    reportOptions.checkOptions();
     verification.checkOptions();
+    if (live.hasChanges()) {
+      ChangeGenerator.checkShape(dataOptions.getDataSet(), live.getChangeShape());
+    }
+    if (live.isSearch && part.count() > 1) {
+      throw new IllegalArgumentException("--search needs a single driver, not --part " + part);
+    }
     if (live.hasChanges() && getWriteRate() > 0) {
       throw new IllegalArgumentException("--change-rate excludes --write-rate " + writeRate);
     }
     boolean hasErrors = false;
-    Set<Integer> sustainedRates = new HashSet<>(live.changeRates);
+    Map<Integer, Boolean> hasHeldByRate = new HashMap<>();
     List<List<Event.Answer>> answersByRun = new ArrayList<>();
     for (CacheSetting cacheSetting :
         requireNonNullElse(
             cacheSettings, List.of(live.isLive() ? CacheSetting.ON : CacheSetting.OFF))) {
       String cache = cacheSetting.name().toLowerCase(Locale.ROOT);
       int highestRate = 0;
-      for (Step step : listSteps(cache)) {
-        List<Event> events = RunLog.readEvents(executeRun(namePrefix, step));
-        answersByRun.add(Event.selectKind(events, Event.Answer.class));
-        Report report = new Report(events);
-        System.out.println(report.formatText());
-        hasErrors |= report.hasErrors();
-        highestRate = report.meetsTarget() ? Math.max(highestRate, step.queryRate()) : highestRate;
-        if (live.isLive()) {
-          List<String> exceeded =
-              report.listExceededLimits(live.limits, (double) step.changeRate() / part.count());
-          System.out.println(
-              "at "
-                  + step.changeRate()
-                  + " changed rows a second: "
-                  + (exceeded.isEmpty() ? "all limits hold" : String.join("; ", exceeded)));
-          if (!exceeded.isEmpty()) {
-            sustainedRates.remove(step.changeRate());
+      for (int queryRate : live.saturatedLoad == SaturatedLoad.TEMPLATES ? List.of(0) : rates) {
+        RateSearch search = new RateSearch();
+        Queue<Integer> changeRates =
+            new ArrayDeque<>(live.changeRates.isEmpty() ? List.of(0) : live.changeRates);
+        while (!changeRates.isEmpty()) {
+          Step step = new Step(cache, queryRate, changeRates.remove());
+          List<Event> events = RunLog.readEvents(executeRun(namePrefix, step));
+          answersByRun.add(Event.selectKind(events, Event.Answer.class));
+          Report report = reportOptions.printReport(events);
+          // A search exceeds the capacity on purpose.
+          hasErrors |= report.hasErrors() && !live.isSearch;
+          highestRate = report.meetsTarget() ? Math.max(highestRate, queryRate) : highestRate;
+          if (live.isLive() && live.saturatedLoad == null) {
+            boolean hasHeld = reportOptions.checkLimits(report);
+            hasHeldByRate.merge(step.changeRate(), hasHeld, Boolean::logicalAnd);
+            search.addResult(step.changeRate(), hasHeld);
+          }
+          if (live.isSearch && changeRates.isEmpty()) {
+            search.findNextRate().ifPresent(changeRates::add);
           }
         }
       }
@@ -172,30 +192,28 @@ public final class RunCommand implements Callable<Integer> {
       boolean isChecked = !live.isUnchecked && !live.isPostgres && part.count() == 1;
       boolean isWrong = isChecked && !verifyRuns(answersByRun);
       hasErrors |= isWrong;
-      int sustainedRate = isWrong || sustainedRates.isEmpty() ? 0 : Collections.max(sustainedRates);
-      System.out.printf(
-          Locale.ROOT,
-          "sustained change rate: %d rows a second, beside %d queries a minute and %.0f portal queries a second (%s, %s)%n",
-          sustainedRate,
-          Collections.max(rates),
-          live.portalRate,
-          live.form.getName(),
-          isWrong ? "the check failed" : isChecked ? "checked" : "not checked");
+      String check = isWrong ? "the check failed" : isChecked ? "checked" : "not checked";
+      int sustainedRate =
+          hasHeldByRate.keySet().stream()
+              .filter(rate -> !isWrong && hasHeldByRate.getOrDefault(rate, false))
+              .reduce(0, Math::max);
+      System.out.println(
+          live.saturatedLoad != null
+              ? "saturated (" + check + ")"
+              : String.format(
+                  Locale.ROOT,
+                  "sustained change rate: %d rows a second, beside %d queries a minute and %.0f portal queries a second (%s, %s)",
+                  sustainedRate,
+                  Collections.max(rates),
+                  live.portalRate,
+                  live.form.getName(),
+                  check));
     }
     return hasErrors ? 1 : 0;
   }
 
   private double getWriteRate() {
     return requireNonNullElse(writeRate, live.isLive() ? 0 : DEFAULT_WRITE_RATE);
-  }
-
-  private List<Step> listSteps(String cache) {
-    List<Integer> changeRates = live.hasChanges() ? live.changeRates : List.of(0);
-    return rates.stream()
-        .flatMap(
-            queryRate ->
-                changeRates.stream().map(changeRate -> new Step(cache, queryRate, changeRate)))
-        .toList();
   }
 
   private boolean verifyRuns(List<List<Event.Answer>> answersByRun)
@@ -230,7 +248,8 @@ public final class RunCommand implements Callable<Integer> {
                 + (live.hasChanges() ? "-" + live.form.getName() + "-" + step.changeRate() : ""),
             data,
             (double) step.queryRate() / part.count(),
-            durationSeconds);
+            durationSeconds,
+            (double) step.changeRate() / part.count());
     List<String> setupStatements =
         Stream.concat(
                 live.isPostgres
@@ -242,7 +261,7 @@ public final class RunCommand implements Callable<Integer> {
     try (ConnectionPool queryPool = createPool(connectionCount, Protocol.SIMPLE, setupStatements);
         ConnectionPool portalPool =
             createPool(
-                live.portalRate > 0 ? live.portalConnectionCount : 0,
+                live.hasPortalQueries() ? live.portalConnectionCount : 0,
                 Protocol.EXTENDED,
                 setupStatements);
         ConnectionPool writePool =
@@ -259,7 +278,7 @@ public final class RunCommand implements Callable<Integer> {
       SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
       double writesPerSecond =
           live.hasChanges()
-              ? (double) step.changeRate() / live.form.getRowsPerTransaction()
+              ? (double) step.changeRate() / live.getChangeShape().rowCount()
               : getWriteRate();
       List<ArrivalSchedule.Arrival> arrivals =
           ArrivalSchedule.drawArrivals(
@@ -271,15 +290,63 @@ public final class RunCommand implements Callable<Integer> {
                   writesPerSecond / part.count()),
               -warmUpSeconds,
               durationSeconds);
+      waitUntilStart();
       System.out.println(
           "running for %d + %d s, logging to %s"
               .formatted(warmUpSeconds, durationSeconds, log.getPath()));
       RunRecorder recorder =
           new RunRecorder(log, !live.isPostgres, startVersion, Duration.ofSeconds(warmUpSeconds));
-      new LoadDriver(data, queryPool, portalPool, writes, recorder)
-          .runSchedule(arrivals, SAMPLED_PORTAL_QUERIES_PER_SECOND / live.portalRate, random);
+      double portalSampleFraction =
+          live.saturatedLoad == SaturatedLoad.PORTAL
+              ? SAMPLED_SHARE_OF_SATURATED_PORTAL
+              : SAMPLED_PORTAL_QUERIES_PER_SECOND / live.portalRate;
+      LoadDriver driver =
+          new LoadDriver(data, queryPool, portalPool, writes, recorder, portalSampleFraction);
+      driver.runSchedule(arrivals, createLoops(driver, templates, random), random);
       return log.getPath();
     }
+  }
+
+  private void waitUntilStart() throws InterruptedException {
+    if (startEpochSeconds != null) {
+      Duration delay = Duration.between(Instant.now(), Instant.ofEpochSecond(startEpochSeconds));
+      if (delay.isNegative()) {
+        throw new IllegalArgumentException(
+            "--start-at %d passed %d s before this driver was ready"
+                .formatted(startEpochSeconds, -delay.toSeconds()));
+      }
+      Thread.sleep(delay);
+      startEpochSeconds = null;
+    }
+  }
+
+  /** Returns a loop for each connection of the saturated load. */
+  private List<Callable<?>> createLoops(
+      LoadDriver driver, List<QueryTemplate> templates, SplittableRandom random) {
+    SaturatedLoad load = live.saturatedLoad;
+    if (load == null) {
+      return List.of();
+    }
+    int totalCount =
+        switch (load) {
+          case CHANGES -> live.changeConnectionCount;
+          case PORTAL -> live.portalConnectionCount;
+          case TEMPLATES -> connectionCount;
+        };
+    List<QueryTemplate> selected =
+        templates.stream()
+            .filter(
+                template ->
+                    load == (template.isPortal() ? SaturatedLoad.PORTAL : SaturatedLoad.TEMPLATES))
+            .toList();
+    if (selected.isEmpty() && load != SaturatedLoad.CHANGES) {
+      throw new IllegalArgumentException(
+          "--templates " + templatePrefixes + " has no query for --saturate");
+    }
+    return Stream.<Callable<?>>generate(
+            () -> driver.createLoop(selected, durationSeconds, random.split()))
+        .limit(Math.ceilDiv(totalCount, part.count()))
+        .toList();
   }
 
   private ChangeSender createChangeSender(
@@ -293,6 +360,7 @@ public final class RunCommand implements Callable<Integer> {
         dataOptions.getDataSet(),
         part,
         live.form,
+        live.getChangeShape(),
         pool,
         ledger,
         new RunRecorder(log, !live.isPostgres, 0, Duration.ZERO));

@@ -13,11 +13,19 @@ import org.junit.jupiter.api.Test;
 
 class ChangeGeneratorTest {
   private static List<RowChange> generateChanges(DataSet data, DriverPart part) {
+    return generateChanges(data, part, createShape(500));
+  }
+
+  private static ChangeShape createShape(int rowCount) {
+    return new ChangeShape(rowCount, ChangeShape.DEFAULT_FREQUENT_KEY_SHARE);
+  }
+
+  private static List<RowChange> generateChanges(DataSet data, DriverPart part, ChangeShape shape) {
     List<RowChange> changes = new ArrayList<>();
     long insertCount = 0;
     for (long seed = 0; seed < 200; seed++) {
       Event.ChangeIntent intent =
-          new Event.ChangeIntent(seed << 32, 500, part, insertCount, insertCount, 0);
+          new Event.ChangeIntent(seed << 32, shape, part, insertCount, insertCount, 0);
       changes.addAll(new ChangeGenerator(data, part).createChanges(intent));
       insertCount = intent.getEndInsertIndex();
     }
@@ -53,6 +61,17 @@ class ChangeGeneratorTest {
   }
 
   @Test
+  void sendsTheGivenShareOfUpdatesToFrequentKeys() {
+    DataSet data = new DataSet(45, 1_000_000, 1);
+    List<RowChange> updates =
+        selectKind(
+            generateChanges(data, DriverPart.WHOLE, new ChangeShape(100, 0.5)),
+            RowChange.Kind.UPDATE);
+    long keyCount = updates.stream().map(change -> change.fields().getFirst()).distinct().count();
+    assertThat((keyCount - 1000.0) / updates.size()).isCloseTo(0.5, within(0.03));
+  }
+
+  @Test
   void updatesOnlyRowsThatTheSameDriverInsertedAndNeverDeletes() {
     DataSet data = new DataSet(45, 2000, 1);
     List<RowChange> changes = generateChanges(data, new DriverPart(1, 2));
@@ -73,7 +92,7 @@ class ChangeGeneratorTest {
             .mapToObj(
                 seed ->
                     new Event.ChangeIntent(
-                        seed << 32, 50, DriverPart.WHOLE, seed % 50, seed % 50, 0))
+                        seed << 32, createShape(50), DriverPart.WHOLE, seed % 50, seed % 50, 0))
             .flatMap(
                 intent ->
                     generator.createChanges(intent).stream()
@@ -89,7 +108,8 @@ class ChangeGeneratorTest {
   @Test
   void knowsNoStateBetweenAnUnknownOutcomeAndItsRepetition() {
     List<Event> events =
-        new ArrayList<>(List.of(new Event.ChangeIntent(1, 5, DriverPart.WHOLE, 0, 0, 9)));
+        new ArrayList<>(
+            List.of(new Event.ChangeIntent(1, createShape(5), DriverPart.WHOLE, 0, 0, 9)));
     assertThat(LongStream.of(9, 10, 15).mapToObj(new ChangeLedger(events)::isStateKnown))
         .containsExactly(true, false, false);
     events.add(new Event.ChangeCommit(1, 10, 15, 5, 2, 0));

@@ -84,7 +84,7 @@ class FreightBenchmarkTest {
 
   @Test
   void countsAnErrorAsInfiniteLatency() {
-    List<Event> events = new ArrayList<>(List.of(new Event.Start("test", DATA, 60, 50)));
+    List<Event> events = new ArrayList<>(List.of(new Event.Start("test", DATA, 60, 50, 0)));
     IntStream.range(0, 49)
         .forEach(
             second -> events.add(new Event.Timing("q01", second, 5, StatementCounters.NONE, "")));
@@ -93,7 +93,7 @@ class FreightBenchmarkTest {
         new Event.Timing(
             "q01", 49, Double.POSITIVE_INFINITY, StatementCounters.NONE, "57014 timeout"));
     assertThat(new Report(events).meetsTarget()).isFalse();
-    assertThat(new Report(events).listExceededLimits(LiveLimits.CLUSTER, 0))
+    assertThat(new Report(events).listExceededLimits(LiveLimits.CLUSTER))
         .contains("1 statements failed");
   }
 
@@ -102,16 +102,30 @@ class FreightBenchmarkTest {
     Report report =
         new Report(
             List.of(
-                new Event.Start("test", DATA, 60, 50),
+                new Event.Start("test", DATA, 60, 50, 0),
                 new Event.Timing("q01", 1, 499, StatementCounters.NONE, ""),
                 new Event.Timing("p01", 1, 201, StatementCounters.NONE, ""),
                 new Event.Timing(Event.Timing.CHANGE_KIND, 1, 2001, StatementCounters.NONE, "")));
-    assertThat(report.listExceededLimits(LiveLimits.MACHINE, 0))
+    assertThat(report.listExceededLimits(LiveLimits.MACHINE))
         .containsExactly("portal p99 201 ms exceeds 200 ms", "lag p99 2001 ms exceeds 2000 ms");
-    assertThat(report.listExceededLimits(LiveLimits.CLUSTER, 0)).isEmpty();
-    assertThat(report.listExceededLimits(LiveLimits.CLUSTER, 100))
-        .containsExactly("only 0 rows a second changed");
+    assertThat(report.listExceededLimits(LiveLimits.CLUSTER)).isEmpty();
     assertThat(report.formatText()).containsPattern("portal +1 +0 ");
+  }
+
+  @Test
+  void addsTheRatesOfSeveralDrivers() {
+    List<Event> events =
+        List.of(
+            new Event.Start("test", DATA, 0, 20, 100),
+            new Event.ChangeCommit(1, 1, 1, 2000, 1, 3),
+            new Event.Timing(Event.Timing.CHANGE_KIND, 2.9, 100, StatementCounters.NONE, ""),
+            new Event.Start("test", DATA, 0, 20, 100),
+            new Event.ChangeCommit(2, 2, 2, 1000, 1, 15));
+    assertThat(new Report(events).listExceededLimits(LiveLimits.CLUSTER))
+        .containsExactly("only 150 rows a second changed");
+    assertThat(TimeSeries.formatTable(events, 10).lines().skip(1))
+        .map(line -> line.strip().replaceAll(" +", " "))
+        .containsExactly("0 200 100 - - 0", "10 100 - - - 0");
   }
 
   private static final WriteGenerator WRITES = new WriteGenerator(DATA);
