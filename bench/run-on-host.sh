@@ -34,11 +34,11 @@ case $action in
       --credentials "$plan/credentials/node" "${node_options[@]}"
     ;;
   driver)
-    part=$(find_host_number "$1" "$plan/drivers")/$(wc -l <"$plan/drivers")
+    driver_number=$(find_host_number "$1" "$plan/drivers")
     hosts=$(grep -v /metadata "$plan/peers" | sed -E 's/^[0-9]+=//; s/[/@].*//; /:/!s/$/:5544/' | paste -sd,)
     options=(--hosts "$hosts" --ssl-root-cert "$plan/credentials/node/ca.crt" --password-file "$plan/credentials/password")
     # The schema and the statistics are the work of one driver.
-    [[ $2 == verify || " $* " =~ \ --steps[\ =](schema|indexes|analyze) ]] || options+=(--part "$part")
+    [[ $2 == verify || " $* " =~ \ --steps[\ =](schema|indexes|analyze) ]] || options+=(--part "$driver_number/$(wc -l <"$plan/drivers")")
     exec "$convoy" bench freight "${@:2}" "${options[@]}"
     ;;
   *)

@@ -183,6 +183,7 @@
 - [The live load on many machines](benchmark/live_load_on_many_machines.md)
 - [Running 2 TB on 197 one-core nodes](benchmark/many_machines.md)
 - [Projection to 40 TB with indexes](benchmark/projection.md)
+- [A benchmark that finds limits](benchmark/finding_limits.md)
 - [Figures of release 0.1.0](benchmark/release_0_1_0_figures.md)
 - [The second 2 TB acceptance with indexes](benchmark/second_acceptance.md)
 - [The live load on a second schema](benchmark/second_schema.md)
