@@ -3,7 +3,6 @@ package dev.convoy.cluster;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +28,7 @@ public record ClusterStatus(
     List<Integer> metadataNodeIds,
     int metadataLeaderId,
     List<ShardStatus> shards,
-    @Appended @Nullable List<ShardStatus> inactiveShards) {
+    @Nullable List<ShardStatus> inactiveShards) {
   /**
    * A node; {@code isLeaving} while its replicas move to other nodes. {@code build} is null if
    * unknown.
@@ -55,17 +54,6 @@ public record ClusterStatus(
 
   public List<Integer> listNodeIds() {
     return nodes.stream().map(status -> status.node().nodeId()).toList();
-  }
-
-  /** Returns the running nodes whose build is known to lack {@code version}. */
-  public List<Integer> listNodeIdsBelow(ClusterVersion version) {
-    return nodes.stream()
-        .filter(status -> status.state() != NodeState.DOWN)
-        .filter(
-            status ->
-                status.build() != null && !status.build().maxClusterVersion().isAtLeast(version))
-        .map(status -> status.node().nodeId())
-        .toList();
   }
 
   public List<ZoneStatus> describeZones() {

@@ -11,7 +11,6 @@ import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Set;
@@ -23,9 +22,8 @@ class FailingExpressionPlanTest {
   private final TestPlanner planner = TestPlanner.createForCluster();
 
   /** tally-3. */
-  @ParameterizedTest
-  @CsvSource({"4, false", "5, true"})
-  void checksTheArgumentsOfASetOnlyIfEachWorkerCan(int version, boolean expectsCheck) {
+  @Test
+  void checksTheArgumentsOfASet() {
     BoundQuery query =
         planner.bindQuery("SELECT count(*) FROM shipments, jsonb_array_elements(to_jsonb(cost))");
     PlanNode plan =
@@ -33,9 +31,8 @@ class FailingExpressionPlanTest {
             query.plan(),
             Set.of(SqlState.INVALID_PARAMETER_VALUE),
             query.ids(),
-            EvaluationContext.DEFAULT,
-            new ClusterVersion(version));
-    assertThat(plan.toString().contains("check_set_")).isEqualTo(expectsCheck);
+            EvaluationContext.DEFAULT);
+    assertThat(plan.toString()).contains("check_set_");
   }
 
   /** binder-4. */

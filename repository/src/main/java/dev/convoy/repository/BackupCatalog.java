@@ -23,7 +23,7 @@ public record BackupCatalog(
     @Appended @Nullable Map<String, String> objectDirectories) {
   /**
    * A definition of this kind has the encoded names of the OIDs of one OID alias. It is a query of
-   * one literal, which the restore of release 0.3.0 runs without effect.
+   * one literal. Only a backup from below cluster version 5 has one.
    */
   private static final String DIRECTORY_KIND = "object names";
 
@@ -31,23 +31,6 @@ public record BackupCatalog(
 
   public BackupCatalog(List<Definition> definitions, List<Table> tables) {
     this(definitions, tables, null);
-  }
-
-  /** Returns a catalog that release 0.3.0 can read. */
-  public BackupCatalog withDirectoryDefinitions(Map<String, String> directories) {
-    return new BackupCatalog(
-        Stream.concat(
-                definitions.stream(),
-                directories.entrySet().stream()
-                    .map(
-                        entry ->
-                            new Definition(
-                                DIRECTORY_KIND,
-                                null,
-                                entry.getKey(),
-                                DIRECTORY_PREFIX + entry.getValue().replace("'", "''") + "'")))
-            .toList(),
-        tables);
   }
 
   public Map<String, String> getObjectDirectories() {

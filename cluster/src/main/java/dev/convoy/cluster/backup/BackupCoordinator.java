@@ -23,7 +23,6 @@ import dev.convoy.repository.Repository;
 import dev.convoy.repository.store.StoreLocation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -160,8 +159,6 @@ record BackupCoordinator(
     Map<String, String> directories =
         OidTranslation.encodeDirectories(
             sources, kind -> catalogReader.get().getDirectory(snapshot, kind));
-    return directories.isEmpty() || !snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)
-        ? new BackupCatalog(definitions, sources).withDirectoryDefinitions(directories)
-        : new BackupCatalog(definitions, sources, directories);
+    return new BackupCatalog(definitions, sources, directories.isEmpty() ? null : directories);
   }
 }

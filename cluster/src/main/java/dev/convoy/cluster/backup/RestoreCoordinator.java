@@ -18,7 +18,6 @@ import dev.convoy.repository.ShardManifest;
 import dev.convoy.repository.store.StoreLocation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -147,9 +146,6 @@ record RestoreCoordinator(
       @Nullable OidTranslation translation) {
     int storedCount = backup.shards().size();
     try (Snapshot snapshot = gateway.acquireSnapshot()) {
-      // A node of release 0.3.0 cannot decode a translation.
-      boolean isLocal =
-          translation != null && !snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5);
       return IntStream.range(0, storedCount)
           .mapToObj(
               shardIndex ->
@@ -161,10 +157,8 @@ record RestoreCoordinator(
                           backup.shards().get(shardIndex).manifest(),
                           tables.sources(),
                           translation),
-                      isLocal
-                          ? List.of(tasks.getLocalNodeId())
-                          : snapshot.getReplicaNodeIds(
-                              shardIndex * snapshot.getShardMap().shardCount() / storedCount)))
+                      snapshot.getReplicaNodeIds(
+                          shardIndex * snapshot.getShardMap().shardCount() / storedCount)))
           .toList();
     }
   }

@@ -6,7 +6,6 @@ import dev.convoy.repository.BackupCatalog;
 import dev.convoy.repository.ObjectKey;
 import dev.convoy.repository.store.StoreLocation;
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.Appended;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,6 @@ sealed interface ShardTask {
       int shardCount,
       ObjectKey manifest,
       List<BackupCatalog.Table> tables,
-      @Appended @Nullable OidTranslation translation)
+      @Nullable OidTranslation translation)
       implements ShardTask {}
 }

@@ -58,7 +58,6 @@ final class Committer {
   long commit(CommitRequest request) {
     TransactionId transaction = request.transaction();
     long metadataLossEra = metadata.getAcceptedLosses().getMetadataEra();
-    long era = metadata.getEra();
     Stopwatch stopwatch = Stopwatch.createStarted();
     CompletableFuture<MetadataReply> reply = batcher.submit(weighRequest(request));
     return switch (awaitReply(reply, transaction)) {
@@ -66,7 +65,7 @@ final class Committer {
         lease.finishTransaction(transaction);
         requireNoLaterLoss(request, metadataLossEra);
         if (stopwatch.elapsed().compareTo(MAX_UNCONFIRMED_DELAY) > 0) {
-          confirmLateReply(request, version, era);
+          confirmLateReply(version);
         }
         yield version;
       }
@@ -86,10 +85,10 @@ final class Committer {
   }
 
   /** Asks the metadata group, because a node that was cut off is not told of a loss. */
-  private void confirmLateReply(CommitRequest request, long commitVersion, long era) {
+  private void confirmLateReply(long commitVersion) {
     boolean mayBeLost;
     try {
-      mayBeLost = metadata.mayHaveLostCommit(request, commitVersion, era).join();
+      mayBeLost = metadata.mayHaveLostCommit(commitVersion).join();
     } catch (CompletionException e) {
       throw createUnknownOutcome(SqlException.from(e).getMessage(), e);
     }

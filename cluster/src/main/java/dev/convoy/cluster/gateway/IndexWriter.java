@@ -13,7 +13,6 @@ import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.IndexDescriptor;
-import dev.convoy.plan.catalog.PredicateVersions;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -126,7 +125,7 @@ final class IndexWriter {
 
   /** Takes ownership of {@code tableRows}, which has the table's columns and the row ids. */
   void insertTableRows(Batch tableRows, int tableShardIndex) {
-    requireWritableIndex();
+
     ShardRows rows =
         new ShardRows(projection.projectRows(removeUnchangedRows(tableRows)), tableShardIndex);
     sampleRows(rows).forEach(this::routeRows);
@@ -148,10 +147,6 @@ final class IndexWriter {
         index.hasCurrentPredicate() && routes.getRowCount() > 0
             ? projection.filterRows(routes, rows.selectColumns(projection.listPredicateOrdinals()))
             : routes);
-  }
-
-  private void requireWritableIndex() {
-    PredicateVersions.requireWritableIndex(projection.index(), context.metadata().clusterVersion());
   }
 
   private AddressedRows removeUnchangedRows(AddressedRows oldRows, Batch newRows) {
@@ -265,7 +260,7 @@ final class IndexWriter {
   }
 
   private void copyRows(List<Integer> groupIds, IntFunction<ReadToken> tokens, Expression filter) {
-    requireWritableIndex();
+
     List<Integer> ordinals = new ArrayList<>(projection.index().tableOrdinals());
     ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
     scanTable(

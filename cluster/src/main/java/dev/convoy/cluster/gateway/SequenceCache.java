@@ -17,7 +17,6 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SequenceOptions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -91,9 +90,6 @@ final class SequenceCache implements Sequences {
   @Override
   public SequencePosition readFurthestPosition(
       RelationDescriptor.Sequence sequence, Snapshot snapshot, Runnable cancellationCheck) {
-    if (!snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
-      return readCertainPosition(sequence, cancellationCheck);
-    }
     return awaitReply(metadata.readPosition(sequence, snapshot.getVersion()), cancellationCheck)
         .orElseThrow(() -> Sequences.createUnknownPosition(sequence));
   }

@@ -6,12 +6,10 @@ import dev.convoy.cluster.schema.CatalogKey;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
-import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -146,7 +144,6 @@ final class TransactionSchema {
     IndexDescriptor created =
         index
             .withStorage(table.tableId(), index.storage().withTableId(gateway.allocateTableId()))
-            .limitPredicateVersion(context.getMetadata().clusterVersion())
             .withReadiness(isTableNew && !isTableWritten.test(table.tableId()));
     changeSchema(new SchemaChange.CreateIndex(table, created));
     return created;
@@ -199,35 +196,7 @@ final class TransactionSchema {
 
   synchronized void changeSchema(SchemaChange change) {
     context.getParticipants().checkFailure();
-    ClusterVersion clusterVersion = context.getMetadata().clusterVersion();
-    // A metadata member of release 0.3.0 would abort a commit that an upgraded one applies.
-    if (!clusterVersion.isAtLeast(ClusterVersion.V5) && hasIdReference(change)) {
-      clusterVersion.requireAtLeast(ClusterVersion.V5, "a reference by id in a definition");
-    }
     schemaChanges.addChange(change, context.getCommittedSchema());
-  }
-
-  private static boolean hasIdReference(SchemaChange change) {
-    RelationDescriptor object =
-        switch (change) {
-          case SchemaChange.CreateObject(RelationDescriptor created) -> created;
-          case SchemaChange.ReplaceObject(RelationDescriptor replacement) -> replacement;
-          case SchemaChange.CreateTable(TableDescriptor table) -> describeTable(table);
-          case SchemaChange.AlterTable(_, TableDescriptor table) -> describeTable(table);
-          case SchemaChange.ReplaceStorage replacement -> describeTable(replacement.table());
-          case SchemaChange.SetConstraints(var table, _, var constraints) ->
-              describeTable(table).withConstraints(constraints);
-          case SchemaChange.Materialize(var table, var materialization) ->
-              new RelationDescriptor.Table(
-                  table.tableId(), table, List.of(), materialization, List.of());
-          default -> null;
-        };
-    return object != null
-        && ObjectReferences.of(object).names().stream().anyMatch(name -> name.findId().isPresent());
-  }
-
-  private static RelationDescriptor.Table describeTable(TableDescriptor table) {
-    return new RelationDescriptor.Table(table.tableId(), table, List.of());
   }
 
   synchronized CatalogContents getSchema() {

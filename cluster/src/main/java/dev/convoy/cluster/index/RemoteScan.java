@@ -1,8 +1,6 @@
 package dev.convoy.cluster.index;
 
 import dev.convoy.cluster.shard.ReadToken;
-import dev.convoy.plan.catalog.ChangedOperations;
-import dev.convoy.plan.catalog.PredicateVersions;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -14,7 +12,6 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
@@ -60,17 +57,6 @@ public record RemoteScan(
   /** Returns whether a build reads the rows that it is about to store. */
   boolean isCopyOfVersion() {
     return rowIds == null && token.changes() == null;
-  }
-
-  /**
-   * Raises 57P03 if this scan may fill a partial index with other rows than a node of release 0.3.0
-   * expects. The caller then tries another replica, or repeats its step later.
-   */
-  void requireUnchangedFilter(ClusterVersion clusterVersion) {
-    if (!clusterVersion.isAtLeast(ClusterVersion.V5)
-        && ChangedOperations.containsChangedOperation(filter)) {
-      throw PredicateVersions.createDeferredCopyFailure(table, clusterVersion);
-    }
   }
 
   List<SqlType> getTypes() {

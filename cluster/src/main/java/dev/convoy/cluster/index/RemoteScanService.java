@@ -24,7 +24,6 @@ import dev.convoy.types.Tag;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.security.SecureRandom;
@@ -33,7 +32,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link RemoteScan}s on replicas of their shards, and returns their rows in pages. */
@@ -57,7 +55,7 @@ public final class RemoteScanService {
   private final LeaderClient leaders;
   private final ShardService shards;
   private final NodeResources resources;
-  private final Supplier<ClusterVersion> clusterVersion;
+
   private volatile int pageBytes = PAGE_BYTES;
 
   /** The scans between two pages. The reader of a page owns its cursor, which is then not here. */
@@ -95,16 +93,12 @@ public final class RemoteScanService {
   record Page(byte[] batches, int batchCount, int nodeId, @Nullable PageId nextId) {}
 
   public RemoteScanService(
-      Transport transport,
-      LeaderClient leaders,
-      ShardService shards,
-      NodeResources resources,
-      Supplier<ClusterVersion> clusterVersion) {
+      Transport transport, LeaderClient leaders, ShardService shards, NodeResources resources) {
     localNodeId = transport.getLocalNodeId();
     this.leaders = leaders;
     this.shards = shards;
     this.resources = resources;
-    this.clusterVersion = clusterVersion;
+
     leaders.relayEndpoints(READ, LOOK_UP);
     for (Endpoint<PageRequest, Page> endpoint : List.of(READ, LOOK_UP)) {
       transport.registerHandler(
@@ -175,7 +169,7 @@ public final class RemoteScanService {
   }
 
   private Page servePage(PageRequest request) {
-    request.scan().requireUnchangedFilter(clusterVersion.get());
+
     PageId pageId = request.pageId();
     Cursor cursor = pageId == null ? new Cursor(request.scan()) : cursors.asMap().remove(pageId);
     if (cursor == null) {

@@ -3,7 +3,6 @@ package dev.convoy.cluster.membership;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     first
  * @param storedPositions see {@link HistoryTracker#getStoredPositions}
  * @param topology null if the receiver has reported that version
- * @param clusterVersion see {@link HistoryTracker#getClusterVersion}; null below version 5
+ * @param clusterVersion see {@link HistoryTracker#getClusterVersion}
  */
 @Tag("PeerState")
 public record PeerState(
@@ -27,4 +26,4 @@ public record PeerState(
     Map<Integer, LogPosition> storedPositions,
     long topologyVersion,
     @Nullable Topology topology,
-    @Appended @Nullable ClusterVersion clusterVersion) {}
+    ClusterVersion clusterVersion) {}

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.placement.Topology;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,7 +33,7 @@ public final class PeerStateExchange {
 
   public synchronized PeerState createPeerState(int receiverId) {
     Topology current = topology.getTopology();
-    ClusterVersion clusterVersion = history.getClusterVersion();
+
     return new PeerState(
         incarnations.getLocalIncarnation(),
         incarnations.listPeerIncarnations(receiverId),
@@ -42,7 +41,7 @@ public final class PeerStateExchange {
         history.getStoredPositions(),
         current.version(),
         current.version() > peerVersions.getOrDefault(receiverId, 0L) ? current : null,
-        clusterVersion.isAtLeast(ClusterVersion.V5) ? clusterVersion : null);
+        history.getClusterVersion());
   }
 
   /** Throws XX001, and merges nothing, if the sender belongs to another cluster. */
@@ -50,9 +49,7 @@ public final class PeerStateExchange {
     ClusterKnowledge.requireSameCluster(
         history.getKnowledge().clusterId(), state.knowledge().clusterId());
     // Before the knowledge, whose accepted era lets a new metadata log begin.
-    if (state.clusterVersion() != null) {
-      history.recordClusterVersion(state.clusterVersion());
-    }
+    history.recordClusterVersion(state.clusterVersion());
     history.mergeKnowledge(state.knowledge());
     state.storedPositions().forEach(history::recordStoredPosition);
     topology.offer(state.topology());

@@ -6,19 +6,14 @@ import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
 import dev.convoy.cluster.metadata.MetadataProtocol.Operation;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
-import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.cluster.shard.AcceptedLosses;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,9 +34,6 @@ public final class MetadataClient {
   private final int localNodeId;
   private final HistoryTracker history;
   private final AcceptedLosses acceptedLosses;
-
-  /** The logged version in the last reply to {@link #read}. */
-  private volatile ClusterVersion clusterVersion = ClusterVersion.UNVERSIONED;
 
   public MetadataClient(LeaderClient leaders, int localNodeId, HistoryTracker history) {
     this.leaders = leaders;
@@ -112,39 +104,22 @@ public final class MetadataClient {
             MetadataProtocol.READ, request, TIMEOUT, MetadataProtocol.ClaimedUpdate::claim)
         .thenApply(
             reply -> {
-              clusterVersion = reply.update().clusterVersion();
-              history.recordClusterVersion(clusterVersion);
+              history.recordClusterVersion(reply.update().clusterVersion());
               return reply.update();
             });
   }
 
   /**
-   * Makes a linearizable read of whether an accepted loss may include the commit of {@code request}
-   * at {@code version}, which was sent in the metadata group's {@code era}.
+   * Makes a linearizable read of whether an accepted loss may include the commit at {@code
+   * version}.
    */
-  public CompletableFuture<Boolean> mayHaveLostCommit(
-      CommitRequest request, long version, long era) {
-    if (clusterVersion.isAtLeast(ClusterVersion.V5)) {
-      return readConfirmed(
-              MetadataProtocol.READ_LOSS,
-              new MetadataProtocol.LossRequest(),
-              TIMEOUT,
-              MetadataProtocol.ClaimedLoss::claim)
-          .thenApply(loss -> loss.version() > version);
-    }
-    // The leader may lack that request. But every loss begins an era of the group that has it.
-    List<CompletableFuture<Boolean>> hasLaterEras = new ArrayList<>();
-    for (CommitRequest.Participant shard : request.participants()) {
-      hasLaterEras.add(
-          readFloor(shard.shardId(), TIMEOUT)
-              .thenApply(floor -> floor.era() > shard.position().getEra()));
-    }
-    if (hasLaterEras.isEmpty()) {
-      int groupId = history.getTopology().listCurrentGroupIds().getFirst();
-      hasLaterEras.add(readFloor(groupId, TIMEOUT).thenApply(_ -> false));
-    }
-    return Futures.collectAll(hasLaterEras)
-        .thenApply(results -> results.contains(true) || getEra() != era);
+  public CompletableFuture<Boolean> mayHaveLostCommit(long version) {
+    return readConfirmed(
+            MetadataProtocol.READ_LOSS,
+            new MetadataProtocol.LossRequest(),
+            TIMEOUT,
+            MetadataProtocol.ClaimedLoss::claim)
+        .thenApply(loss -> loss.version() > version);
   }
 
   /**
@@ -153,17 +128,15 @@ public final class MetadataClient {
    */
   public CompletableFuture<Optional<SequencePosition>> verifyPosition(
       RelationDescriptor.Sequence sequence, SequencePosition loggedPosition) {
-    return needsPositionRead()
-        .thenCompose(
-            isNeeded ->
-                isNeeded
-                    ? readPosition(sequence, null)
-                    : CompletableFuture.completedFuture(Optional.of(loggedPosition)));
+    // No entry of the first era is lost.
+    return getEra() > 0
+        ? readPosition(sequence, null)
+        : CompletableFuture.completedFuture(Optional.of(loggedPosition));
   }
 
   /**
    * As {@link #verifyPosition}, but returns the furthest position since {@code snapshotVersion}
-   * unless that is null. A leader of release 0.3.0 lacks the request.
+   * unless that is null.
    */
   public CompletableFuture<Optional<SequencePosition>> readPosition(
       RelationDescriptor.Sequence sequence, @Nullable Long snapshotVersion) {
@@ -173,31 +146,6 @@ public final class MetadataClient {
             TIMEOUT,
             MetadataProtocol.ClaimedPosition::claim)
         .thenApply(reply -> Optional.ofNullable(reply.position()));
-  }
-
-  /**
-   * No entry of the first era is lost. A leader of release 0.3.0 lacks the request, so the result
-   * fails with 55000 under such a leader if this node knows of an accepted loss.
-   */
-  private CompletableFuture<Boolean> needsPositionRead() {
-    if (getEra() == 0 || clusterVersion.isAtLeast(ClusterVersion.V5)) {
-      return CompletableFuture.completedFuture(getEra() > 0);
-    }
-    return getStatus()
-        .thenApply(
-            status -> {
-              boolean isLeaderUpgraded =
-                  !status.listNodeIdsBelow(ClusterVersion.V5).contains(status.metadataLeaderId());
-              if (!isLeaderUpgraded && acceptedLosses.getMetadataEra() > 0) {
-                throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "cannot verify the position of a sequence after an accepted loss of metadata:"
-                        + " the metadata leader, node "
-                        + status.metadataLeaderId()
-                        + ", runs an older release; upgrade the metadata members first");
-              }
-              return isLeaderUpgraded;
-            });
   }
 
   /**

@@ -10,7 +10,6 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.Appended;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +78,7 @@ final class MetadataProtocol {
 
   /** Asks for the furthest position since {@code snapshotVersion}; if that is null, the latest. */
   @Tag("SequencePositionRequest")
-  record PositionRequest(
-      RelationDescriptor.Sequence sequence, @Appended @Nullable Long snapshotVersion) {}
+  record PositionRequest(RelationDescriptor.Sequence sequence, @Nullable Long snapshotVersion) {}
 
   /** {@code position} is null if lost entries may have allocated later values. */
   @Tag("ClaimedSequencePosition")

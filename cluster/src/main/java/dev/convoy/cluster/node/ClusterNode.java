@@ -178,9 +178,7 @@ public final class ClusterNode implements Cluster {
     replicas =
         new LocalReplicas(
             nodeId, host, topology, metadataService, shardService, compactionExecutor);
-    scans =
-        new RemoteScanService(
-            transport, leaders, shardService, resources, history::getClusterVersion);
+    scans = new RemoteScanService(transport, leaders, shardService, resources);
     gateway =
         new Gateway(
             config.localNode(),

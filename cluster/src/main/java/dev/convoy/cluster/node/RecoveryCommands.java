@@ -19,7 +19,6 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -261,7 +260,7 @@ final class RecoveryCommands {
       lostSwitches.adoptNewestMap(reports.keySet());
       history.acceptMetadataLoss();
     } else {
-      requirePreservingBuilds();
+
       // A gate fences its shard before it reports a loss, so these eras follow the lost entries.
       Map<Integer, Long> lossEras =
           Maps.toMap(
@@ -272,20 +271,6 @@ final class RecoveryCommands {
     List<String> groupNames = groupIds.stream().map(RaftHost::getGroupName).toList();
     announceDecision("accepted the loss of data in " + groupNames, Confirmation.NONE);
     return groupNames;
-  }
-
-  /** Release 0.3.0 deletes the inactive maps at an accepted loss, and so possibly a last copy. */
-  private void requirePreservingBuilds() {
-    if (!history.getTopology().getLayout().hasInactiveMap()) {
-      return;
-    }
-    List<Integer> nodeIds = Futures.await(metadata.getStatus()).listNodeIdsBelow(ClusterVersion.V5);
-    if (!nodeIds.isEmpty()) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the nodes %s run release 0.3.0, which would delete the shards of a resharding although they may have the lost rows; restart these nodes with the new build first"
-              .formatted(nodeIds));
-    }
   }
 
   /** Merges the evidence of every node that can be found, and returns their reports by node id. */

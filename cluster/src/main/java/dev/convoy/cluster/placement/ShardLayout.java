@@ -123,11 +123,6 @@ public record ShardLayout(
         retired, current, target, List.of(new ShardMap(nextGroupId, nextGroupId, 0)));
   }
 
-  /** Returns whether a retired map or a target map exists. */
-  public boolean hasInactiveMap() {
-    return target != null || !retired.isEmpty();
-  }
-
   public boolean precedesCurrentMap(ShardMap map) {
     return map.version() < current.version();
   }

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.raft;
 
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.Appended;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ public record ReplicaStatus(
     Voters voters,
     @Nullable Successors successors,
     DiskState diskState,
-    @Appended @Nullable LogPosition missingCommit) {
+    @Nullable LogPosition missingCommit) {
   public ReplicaStatus(
       Phase phase,
       long term,

@@ -10,7 +10,6 @@ import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.IndexDescriptor;
-import dev.convoy.plan.catalog.PredicateVersions;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Constant;
@@ -41,10 +40,6 @@ record UnitCopier(
 
   /** Deletes and inserts need no order: their row ids differ, and no shard checks the keys. */
   private void copyItem(CopyPass.Item item) {
-    if (item.index() != null
-        && !PredicateVersions.isWritableIndex(item.index(), metadata.clusterVersion())) {
-      throw PredicateVersions.createDeferredCopyFailure(item.table(), metadata.clusterVersion());
-    }
     CopyTransaction.Writer writer = transaction.createWriter(item.table(), item.index());
     List<RemoteScan> scans = new ArrayList<>();
     for (int groupId : listGroupIds(item.table())) {

@@ -6,6 +6,7 @@ import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +46,8 @@ final class Operator {
                 peer ->
                     peer.exchange.mergePeerState(
                         process.nodeId,
-                        new PeerState(1, List.of(), retirement, Map.of(), 0, null, null)));
+                        new PeerState(
+                            1, List.of(), retirement, Map.of(), 0, null, ClusterVersion.LATEST)));
           } else {
             process.history.abandonNode(lostId);
             contactAllNodes(process).forEach(NodeProcess::saveEvidence);

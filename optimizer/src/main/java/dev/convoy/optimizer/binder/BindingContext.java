@@ -27,7 +27,6 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.SequenceCheck;
 import dev.convoy.types.function.TypeCoercion;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -194,11 +193,6 @@ final class BindingContext {
     this.textNormalizer = new TextNormalizer(this, evaluation);
     this.factory =
         new ExpressionFactory(evaluation, new RelationLiterals(this), textNormalizer::recordValue);
-  }
-
-  /** Returns whether new definitions name types and functions by id. */
-  boolean storesIds() {
-    return definitionRules.clusterVersion().isAtLeast(ClusterVersion.V5);
   }
 
   /** Returns nothing unless {@code name} has an id. Raises an error if no object has that id. */

@@ -70,7 +70,7 @@ record CascadeBinder(BindingContext context, List<RelationDescriptor> droppedObj
       throw SqlException.createUnsupported(
           "dropping one overload of function "
               + name.name()
-              + " while a default, check or policy of an earlier release calls it (run 'convoy admin finalize-upgrade')");
+              + " while a default, check or policy of an earlier release calls it (create that definition again)");
     }
     return outcomes.contains(true);
   }

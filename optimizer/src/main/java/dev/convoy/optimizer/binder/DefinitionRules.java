@@ -1,7 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.io.ClusterVersion;
-
 /**
  * Decides the meaning of a new function or domain check where release 0.3.0 differs from
  * PostgreSQL. A stored definition keeps the meaning that it was created with.
@@ -12,8 +10,6 @@ import dev.convoy.types.io.ClusterVersion;
  *     has in a backup if a later relation has taken that name, and whether a function must state
  *     that its only output column is a scalar
  */
-public record DefinitionRules(
-    ClusterVersion clusterVersion, boolean keepsArgumentCollation, boolean isRestoring) {
-  public static final DefinitionRules DEFAULT =
-      new DefinitionRules(ClusterVersion.LATEST, false, false);
+public record DefinitionRules(boolean keepsArgumentCollation, boolean isRestoring) {
+  public static final DefinitionRules DEFAULT = new DefinitionRules(false, false);
 }

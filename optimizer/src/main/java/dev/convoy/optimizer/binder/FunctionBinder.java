@@ -9,7 +9,6 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
-import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.DependencyGraph;
@@ -23,7 +22,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.function.TypeCoercion;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -67,9 +65,7 @@ record FunctionBinder(BindingContext context) {
     if (create.hasStandardBody()) {
       function = bindStandardBody(create, function);
     }
-    if (!context.storesIds()) {
-      requireNoSignatures(function);
-    }
+
     if (!(context.catalog.findRelation(function.schema(), function.name()).orElse(null)
         instanceof FunctionDescriptor previous)) {
       return new BoundStatement.CreateObject(function);
@@ -84,18 +80,6 @@ record FunctionBinder(BindingContext context) {
     }
     checkCapturedCalls(previous, function);
     return new BoundStatement.Replace(function.withId(previous.relationId()), "CREATE FUNCTION");
-  }
-
-  /** A body that is not bound keeps its signature clauses, which release 0.3.0 cannot parse. */
-  private static void requireNoSignatures(FunctionDescriptor function) {
-    if (SyntaxTrees.streamNodes(
-            SqlParser.parseQuery(function.body().querySql()), Term.FunctionCall.class)
-        .anyMatch(call -> call.signature() != null)) {
-      throw new SqlException(
-          SqlState.AMBIGUOUS_FUNCTION,
-          "the body of function %s cannot select a function by its signature before finalize-upgrade"
-              .formatted(function.functionName()));
-    }
   }
 
   /** A caller's temporary table must not hide a table of a standard body. */
@@ -115,10 +99,9 @@ record FunctionBinder(BindingContext context) {
     DefinitionRules rules = context.definitionRules;
     List<String> setSchemas =
         create.searchPath() == null ? null : NameLists.parseNames(create.searchPath());
-    if (!rules.clusterVersion().isAtLeast(ClusterVersion.V5)
-        || (rules.keepsArgumentCollation()
-            && setSchemas != null
-            && create.fallbackSearchPath() == null)) {
+    if (rules.keepsArgumentCollation()
+        && setSchemas != null
+        && create.fallbackSearchPath() == null) {
       return tryNormalizeBody(function).orElse(function);
     }
     List<String> schemas =
@@ -148,11 +131,6 @@ record FunctionBinder(BindingContext context) {
       List<ColumnDescriptor> parameters,
       List<ColumnDescriptor> results) {
     DefinitionRules rules = context.definitionRules;
-    if (create.hasFixedCollation() || create.returnsRow() || create.returnsScalar()) {
-      rules
-          .clusterVersion()
-          .requireAtLeast(ClusterVersion.V5, "this definition of function " + create.name());
-    }
     boolean hasFixedCollation =
         (create.hasFixedCollation()
                 || (create.hasStandardBody() && !rules.keepsArgumentCollation()))
@@ -177,7 +155,6 @@ record FunctionBinder(BindingContext context) {
             && resultTable.isEmpty()
             && (create.returnsScalar() || !rules.isRestoring());
     return (hasFixedCollation || returnsRow || returnsScalar || resultTable.isPresent())
-            && rules.clusterVersion().isAtLeast(ClusterVersion.V5)
         ? new FunctionDescriptor.Traits(
             hasFixedCollation,
             returnsRow,
@@ -392,7 +369,7 @@ record FunctionBinder(BindingContext context) {
       throw SqlException.createUnsupported(
           "renaming one overload of function "
               + function.functionName()
-              + " while definitions of an earlier release call it (run 'convoy admin finalize-upgrade')");
+              + " while definitions of an earlier release call it (create those definitions again)");
     }
   }
 
@@ -414,7 +391,7 @@ record FunctionBinder(BindingContext context) {
           && containsTypes(function.parameters(), listRequiredParameters(other))
           && hasCallersByName(other)) {
         throw SqlException.createUnsupported(
-            "adding a default or a parameter name to function %s while definitions of an earlier release call its overload %s (run 'convoy admin finalize-upgrade')"
+            "adding a default or a parameter name to function %s while definitions of an earlier release call its overload %s (create those definitions again)"
                 .formatted(previous.name(), other.name()));
       }
     }

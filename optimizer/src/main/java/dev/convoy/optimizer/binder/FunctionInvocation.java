@@ -146,15 +146,6 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
       return null;
     }
     FunctionDescriptor function = new FunctionBinder(context).refreshResults(candidates.get(index));
-    if (call.signature() != null
-        && !context.storesIds()
-        && needsSignature(context.catalog, function)) {
-      // The stored text would have only the name.
-      throw new SqlException(
-          SqlState.AMBIGUOUS_FUNCTION,
-          "function %s%s cannot be selected by its signature before finalize-upgrade"
-              .formatted(call.name(), call.signature()));
-    }
     context.textNormalizer.recordCall(call, createTarget(context, function, call, argumentOids));
     context.recordUse(function);
     List<Integer> parameterIndexes = mapArguments(function, call);
@@ -203,7 +194,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     for (int index = 0; index < parameterIndexes.size(); index++) {
       ColumnDescriptor parameter = function.parameters().get(parameterIndexes.get(index));
       // A cast would truncate what the call rejects. With an id, only a printed call needs one.
-      if (context.storesIds() && limitsLength(parameter)) {
+      if (limitsLength(parameter)) {
         continue;
       }
       if (argumentOids.get(index) != DomainDescriptor.getDeclaredOid(context.catalog, parameter)

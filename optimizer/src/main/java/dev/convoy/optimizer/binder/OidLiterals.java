@@ -27,9 +27,7 @@ import org.jspecify.annotations.Nullable;
 record OidLiterals(BindingContext context) {
   /** Returns the untyped literal that {@code call} stands for, or nothing for a real call. */
   Optional<Constant> bindReference(Term.FunctionCall call) {
-    if (call.schema() == null
-        || !call.arguments().isEmpty()
-        || !(context.textNormalizer.isStoredText() || context.storesIds())) {
+    if (call.schema() == null || !call.arguments().isEmpty()) {
       return Optional.empty();
     }
     return OidReference.parseName(new ObjectReferences.Name(true, call.schema(), call.name()))

@@ -84,7 +84,7 @@ final class TextNormalizer {
    * Returns {@code sql} with absolute literals. {@code binding} must parse and bind {@code sql}.
    */
   String makeAbsolute(String sql, Runnable binding) {
-    return normalizeText(sql, binding, context.storesIds());
+    return normalizeText(sql, binding, true);
   }
 
   /**

@@ -12,7 +12,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.TypeCoercion;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -150,15 +149,7 @@ final class ViewBinder {
 
   /** The option is stored only where it has an effect. */
   private ViewDescriptor addNamesAsText(ViewDescriptor view) {
-    if (!storedViews.needsNamesAsText(view.withNamesAsText())) {
-      return view;
-    }
-    context
-        .definitionRules
-        .clusterVersion()
-        .requireAtLeast(
-            ClusterVersion.V5, "the view option " + ViewDescriptor.NAMES_AS_TEXT_OPTION);
-    return view.withNamesAsText();
+    return storedViews.needsNamesAsText(view.withNamesAsText()) ? view.withNamesAsText() : view;
   }
 
   private static boolean isEnabled(List<Option> options, String name) {

@@ -33,7 +33,6 @@ import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,28 +51,26 @@ import java.util.stream.Stream;
  */
 public final class ErrorColumns {
   private final RewriteContext context;
-  private final ClusterVersion clusterVersion;
+
   private final Map<Integer, ErrorRelation> producers = new HashMap<>();
 
-  private ErrorColumns(RewriteContext context, ClusterVersion clusterVersion) {
+  private ErrorColumns(RewriteContext context) {
     this.context = context;
-    this.clusterVersion = clusterVersion;
   }
 
   /**
    * Returns a plan with the result of {@code boundPlan}, in which at least the errors with {@code
-   * observedStates} are values. Each node that supports {@code clusterVersion} can run it.
+   * observedStates} are values.
    */
   public static PlanNode rewrite(
       PlanNode boundPlan,
       Set<SqlState> observedStates,
       IdAllocator ids,
-      EvaluationContext evaluation,
-      ClusterVersion clusterVersion) {
+      EvaluationContext evaluation) {
     RewriteContext context = new RewriteContext(ids, evaluation);
     List<Column> columns = boundPlan.getOutputColumns();
     ErrorRelation result =
-        new ErrorColumns(context, clusterVersion)
+        new ErrorColumns(context)
             .rewriteNode(
                 Plans.rewriteBottomUp(
                     ColumnPruning.pruneColumns(boundPlan, columns, context),
@@ -128,8 +125,7 @@ public final class ErrorColumns {
         ErrorRelation body = rewriteNode(with.body(), outerScope);
         yield body.withPlan(new With(with.spoolId(), producer.plan(), body.plan()));
       }
-      case Expand expand ->
-          new ErrorSets(input, scope, context, clusterVersion).rewriteExpand(expand);
+      case Expand expand -> new ErrorSets(input, scope, context).rewriteExpand(expand);
       // A row whose stop condition has failed would recur forever.
       case RecursiveUnion union ->
           new ErrorRelation(

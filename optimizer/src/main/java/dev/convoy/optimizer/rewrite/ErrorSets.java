@@ -14,7 +14,6 @@ import dev.convoy.plan.node.SetFunctionCall;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.SetFunctions;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,8 +23,7 @@ import java.util.Set;
  * The part of {@link ErrorColumns} for set-returning functions. An input row for which one fails
  * expands to exactly one row, which has the row error and fails in all added columns.
  */
-record ErrorSets(
-    ErrorRelation input, ErrorScope scope, RewriteContext context, ClusterVersion clusterVersion) {
+record ErrorSets(ErrorRelation input, ErrorScope scope, RewriteContext context) {
   /** The errors with which set-returning functions reject their arguments. */
   private static final Set<SqlState> ARGUMENT_STATES =
       Set.of(SqlState.INVALID_PARAMETER_VALUE, SqlState.INVALID_REGULAR_EXPRESSION);
@@ -73,9 +71,7 @@ record ErrorSets(
 
   private Expression createCallError(SetFunctionCall call) {
     List<SqlType> types = call.arguments().stream().map(Expression::type).toList();
-    // A worker of release 0.3.0 lacks the checks.
-    return clusterVersion.isAtLeast(ClusterVersion.V5)
-            && !Collections.disjoint(scope.observedStates(), ARGUMENT_STATES)
+    return !Collections.disjoint(scope.observedStates(), ARGUMENT_STATES)
             && SetFunctions.resolve(call.name(), types).canFail()
         ? scope.createError(SetChecks.createCheck(call.name(), call.arguments()))
         : mergeErrors(call.arguments().stream().map(scope::createError).toList());

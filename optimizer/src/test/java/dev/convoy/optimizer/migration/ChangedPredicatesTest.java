@@ -1,13 +1,10 @@
 package dev.convoy.optimizer.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.plan.catalog.IndexDescriptor;
-import dev.convoy.plan.catalog.PredicateVersions;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,15 +31,8 @@ final class ChangedPredicatesTest {
       })
   void recognizesAChangedOperation(String predicateSql) {
     assertThat(createIndex(predicateSql, 2).hasKnownRows()).isFalse();
-    assertThatThrownBy(() -> createNewIndex(predicateSql, ClusterVersion.V4))
-        .hasMessageContaining("finalize-upgrade");
-    assertThatThrownBy(
-            () ->
-                PredicateVersions.requireWritableIndex(
-                    createIndex(predicateSql, 2), ClusterVersion.V4))
-        .hasMessageContaining("drop the index");
-    PredicateVersions.requireWritableIndex(createIndex(predicateSql, 2), ClusterVersion.V5);
-    assertThat(createNewIndex(predicateSql, ClusterVersion.V5).hasKnownRows()).isTrue();
+    assertThat(createIndex(predicateSql, IndexDescriptor.PREDICATE_VERSION).hasKnownRows())
+        .isTrue();
     assertThat(ChangedPredicates.mayHaveChanged(createIndex(predicateSql, 2))).isTrue();
     assertThat(
             ChangedPredicates.mayHaveChanged(
@@ -64,14 +54,7 @@ final class ChangedPredicatesTest {
       })
   void keepsAnyOtherPredicate(String predicateSql) {
     assertThat(createIndex(predicateSql, 2).hasKnownRows()).isTrue();
-    assertThat(createNewIndex(predicateSql, ClusterVersion.V4).predicateVersion()).isEqualTo(2);
     assertThat(ChangedPredicates.mayHaveChanged(createIndex(predicateSql, 2))).isFalse();
-  }
-
-  private static IndexDescriptor createNewIndex(
-      String predicateSql, ClusterVersion clusterVersion) {
-    return createIndex(predicateSql, IndexDescriptor.PREDICATE_VERSION)
-        .limitPredicateVersion(clusterVersion);
   }
 
   private static IndexDescriptor createIndex(String predicateSql, int predicateVersion) {

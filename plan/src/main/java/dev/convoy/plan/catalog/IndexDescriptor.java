@@ -3,9 +3,7 @@ package dev.convoy.plan.catalog;
 import dev.convoy.types.Tag;
 import dev.convoy.types.function.StringFunctions;
 import dev.convoy.types.io.Appended;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -118,28 +116,6 @@ public record IndexDescriptor(
         spreadKeys,
         isReady,
         predicateVersion,
-        nonce,
-        isConstraint);
-  }
-
-  /**
-   * Returns this new index with a predicate version that holds for all nodes of the cluster. Raises
-   * 55000 if there is none.
-   */
-  public IndexDescriptor limitPredicateVersion(ClusterVersion clusterVersion) {
-    if (predicateSql == null || !Objects.equals(predicateVersion, PREDICATE_VERSION)) {
-      return this;
-    }
-    PredicateVersions.requireWritableIndex(this, clusterVersion);
-    return new IndexDescriptor(
-        tableId,
-        storage,
-        tableOrdinals,
-        keyColumnCount,
-        predicateSql,
-        spreadKeys,
-        isReady,
-        PredicateVersions.selectVersion(clusterVersion),
         nonce,
         isConstraint);
   }

@@ -11,7 +11,6 @@ import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ErrorConfirmation implements BatchSource {
   private final Supplier<BoundQuery> query;
   private final EvaluationContext evaluation;
-  private final ClusterVersion clusterVersion;
+
   private final Function<BoundQuery, QueryRows> openQuery;
   private final ReturnedRows returnedRows;
 
@@ -45,13 +44,12 @@ final class ErrorConfirmation implements BatchSource {
       QueryRows source,
       Supplier<BoundQuery> query,
       EvaluationContext evaluation,
-      ClusterVersion clusterVersion,
       Function<BoundQuery, QueryRows> openQuery,
       Supplier<MemoryReservation> createReservation) {
     this.source = source;
     this.query = Suppliers.memoize(query::get);
     this.evaluation = evaluation;
-    this.clusterVersion = clusterVersion;
+
     this.openQuery = openQuery;
     returnedRows = new ReturnedRows(createReservation);
   }
@@ -62,7 +60,7 @@ final class ErrorConfirmation implements BatchSource {
    */
   static BoundQuery prepareQuery(BoundQuery query, EvaluationContext evaluation) {
     return isVolatile(query) && UnreadErrors.hasInnerFailure(query.plan())
-        ? addErrorColumns(query, Set.of(), evaluation, ClusterVersion.MIN_SUPPORTED)
+        ? addErrorColumns(query, Set.of(), evaluation)
         : query;
   }
 
@@ -71,12 +69,9 @@ final class ErrorConfirmation implements BatchSource {
   }
 
   private static BoundQuery addErrorColumns(
-      BoundQuery query,
-      Set<SqlState> states,
-      EvaluationContext evaluation,
-      ClusterVersion clusterVersion) {
+      BoundQuery query, Set<SqlState> states, EvaluationContext evaluation) {
     IdAllocator ids = new IdAllocator(query.ids().getNextId());
-    PlanNode plan = ErrorColumns.rewrite(query.plan(), states, ids, evaluation, clusterVersion);
+    PlanNode plan = ErrorColumns.rewrite(query.plan(), states, ids, evaluation);
     return new BoundQuery(
         plan, query.columnNames(), query.declaredTypes(), query.elementOids(), ids);
   }
@@ -151,9 +146,7 @@ final class ErrorConfirmation implements BatchSource {
 
   private void replaceSource() {
     source.close();
-    source =
-        openQuery.apply(
-            addErrorColumns(query.get(), failures.keySet(), evaluation, clusterVersion));
+    source = openQuery.apply(addErrorColumns(query.get(), failures.keySet(), evaluation));
   }
 
   @Override

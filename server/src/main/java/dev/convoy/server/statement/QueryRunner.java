@@ -25,7 +25,6 @@ import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.ObjectNames;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
@@ -172,7 +171,6 @@ public final class QueryRunner {
         rows,
         query,
         context.evaluation(),
-        context.snapshot().getClusterVersion(),
         openQuery,
         () -> context.node().resources().openQuery(Long.MAX_VALUE).createReservation());
   }
@@ -316,11 +314,8 @@ public final class QueryRunner {
       context.sequences().markRowOrder();
     }
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
-    // A result that workers of an earlier release have computed must not outlast the upgrade.
-    boolean isCacheEnabled =
-        usesCaches
-            && context.settings().isEnabled(Setting.ENABLE_CACHE)
-            && context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.LATEST);
+
+    boolean isCacheEnabled = usesCaches && context.settings().isEnabled(Setting.ENABLE_CACHE);
     // A system table is computed once, so that all of its scans agree.
     Map<Long, Batch> systemTables = new ConcurrentHashMap<>();
     QueryExecution execution =

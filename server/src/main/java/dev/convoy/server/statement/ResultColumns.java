@@ -4,7 +4,6 @@ import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.PostgresTypes;
-import dev.convoy.types.io.Appended;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,7 @@ public record ResultColumns(
     List<String> names,
     List<SqlType> types,
     List<SqlType> declaredTypes,
-    @Appended @Nullable Map<Integer, Integer> elementOids) {
+    @Nullable Map<Integer, Integer> elementOids) {
   public ResultColumns {
     elementOids = (elementOids == null || elementOids.isEmpty()) ? null : elementOids;
   }

@@ -14,7 +14,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,10 +80,8 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       context.authorizer().checkSuperuser("store a default for the parameter " + alter.setting());
     }
     boolean isAssigned = isSuperuser && !context.settings().isEnabled(Setting.RESTORE_OWN_SETTINGS);
-    // Release 0.3.0 has one value for the forms with and without IN DATABASE.
-    boolean isForDatabase =
-        alter.database() != null
-            && context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.V5);
+
+    boolean isForDatabase = alter.database() != null;
     store.putRole(
         role.withChanges(
             builder -> {

@@ -29,7 +29,6 @@ import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
@@ -162,11 +161,6 @@ public record SchemaWriter(StatementContext context) {
           .putEntry(CatalogMap.RESTORED_TABLES, target.tableId(), RestoreState.UNPREPARED_ID);
     } else if (mode.equals("mark") || mode.equals("unmark")) {
       context.authorizer().checkOwner(Securable.of(target));
-      // Release 0.3.0 would take the mark for that of a repository restore.
-      context
-          .snapshot()
-          .getClusterVersion()
-          .requireAtLeast(ClusterVersion.V5, "convoy.restore_mode = " + mode);
       Long restoreId =
           context.authorizer().isSuperuser()
               ? RestoreState.LOGICAL_ID

@@ -5,7 +5,6 @@ import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.plan.catalog.RelationDescriptor.Sequence;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -83,7 +82,6 @@ final class SequenceRequests {
     }
     long reservedCount =
         usage.blockCount < MAX_PLAIN_COUNT
-                || !context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.V5)
             ? 0
             : Math.max(MIN_RESERVED_COUNT, usage.totalReservedCount / RESERVATION_DIVISOR);
     long value =

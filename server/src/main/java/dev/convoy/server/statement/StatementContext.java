@@ -230,10 +230,7 @@ public record StatementContext(
         evaluation,
         getSystemFunctions(),
         authorizer::checkUsage,
-        new DefinitionRules(
-            snapshot.getClusterVersion(),
-            settings().isEnabled(Setting.KEEP_ARGUMENT_COLLATION),
-            isRestoring()));
+        new DefinitionRules(settings().isEnabled(Setting.KEEP_ARGUMENT_COLLATION), isRestoring()));
   }
 
   /** As {@link #callInSlices}, and counts the time as planning. */

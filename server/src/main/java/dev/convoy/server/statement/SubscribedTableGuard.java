@@ -13,7 +13,6 @@ import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.EnumType;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Objects;
 
@@ -33,9 +32,7 @@ record SubscribedTableGuard(StatementContext context) {
         || context.client().isSubscriber()) {
       return;
     }
-    if (bound instanceof BoundStatement.AlterTable alter
-        && rewritesSameRows(alter)
-        && context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+    if (bound instanceof BoundStatement.AlterTable alter && rewritesSameRows(alter)) {
       // This precondition lets the commit replace the storage of a subscribed table.
       contents
           .findRelationOfTable(alter.oldTable().tableId())

@@ -7,7 +7,6 @@ import dev.convoy.cluster.schema.SubscriptionPosition;
 import dev.convoy.server.activity.SubscriptionMonitor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -62,19 +61,7 @@ record LsnWaiter(Cluster cluster, SubscriptionMonitor monitor, SubscriberSession
     if (!subscription.isRunnable()) {
       return hasSameServer(subscription.source(), position);
     }
-    return monitor.requestSourceCheck(subscription, position).get()
-        || isEarlierRelease(position.nodeId());
-  }
-
-  /** Release 0.3.0 does not answer that request. */
-  private boolean isEarlierRelease(int nodeId) {
-    return !session.getClusterVersion().isAtLeast(ClusterVersion.V5)
-        && cluster.getStatus().nodes().stream()
-            .anyMatch(
-                status ->
-                    status.node().nodeId() == nodeId
-                        && status.build() != null
-                        && !status.build().maxClusterVersion().isAtLeast(ClusterVersion.V5));
+    return monitor.requestSourceCheck(subscription, position).get();
   }
 
   /** A failure's message could show the source's address to any role. */

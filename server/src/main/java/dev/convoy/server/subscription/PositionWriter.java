@@ -5,7 +5,6 @@ import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.cluster.schema.SubscriptionPosition;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +46,7 @@ final class PositionWriter {
       SubscriptionPosition.@Nullable Server server) {
     commitPosition(
         new SubscriptionPosition(
-            position.nodeId(),
-            position.fencingToken(),
-            lsn,
-            lastCommit,
-            session.getClusterVersion().isAtLeast(ClusterVersion.V5) ? server : null),
+            position.nodeId(), position.fencingToken(), lsn, lastCommit, server),
         _ -> {});
   }
 

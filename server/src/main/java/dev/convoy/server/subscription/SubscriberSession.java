@@ -4,13 +4,11 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
-import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import java.util.Collection;
 import java.util.Optional;
@@ -64,22 +62,9 @@ public interface SubscriberSession extends AutoCloseable {
             });
   }
 
-  default ClusterVersion getClusterVersion() {
-    return callInStatement(context -> context.snapshot().getClusterVersion());
-  }
-
-  /** Stores what the logged cluster version can hold of {@code table}. */
   default void putSubscribedTable(long relationId, SubscribedTable table) {
-    PublishedTable source = table.source();
-    SubscribedTable stored =
-        getClusterVersion().isAtLeast(ClusterVersion.V5)
-            ? table
-            : new SubscribedTable(
-                table.subscriptionName(),
-                source.withStorage(source.heaps(), null),
-                table.needsCopy());
     changeCatalog(
-        transaction -> transaction.putEntry(CatalogMap.SUBSCRIBED_TABLES, relationId, stored));
+        transaction -> transaction.putEntry(CatalogMap.SUBSCRIBED_TABLES, relationId, table));
   }
 
   static TableDescriptor getTable(CatalogContents contents, long relationId) {

@@ -30,7 +30,6 @@ import dev.convoy.types.Cancellation;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -251,16 +250,12 @@ final class DefinitionLister {
     addComments(object);
   }
 
-  /**
-   * A restore can give a key the name of a table or view, but no index that of a key. Release 0.3.0
-   * can do neither.
-   */
+  /** A restore can give a key the name of a table or view, but no index that of a key. */
   private boolean hasUnrestorableKeyName(TableDescriptor table) {
     String name = table.getPrimaryKeyName();
     return relationNames.count(new QualifiedName(table.schema(), name)) > 1
-        && !(context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.V5)
-            && (catalog.findTable(table.schema(), name).isPresent()
-                || catalog.findView(table.schema(), name).isPresent()));
+        && catalog.findTable(table.schema(), name).isEmpty()
+        && catalog.findView(table.schema(), name).isEmpty();
   }
 
   private TableDescriptor removeIdentities(RelationDescriptor relation, TableDescriptor table) {

@@ -22,9 +22,6 @@ import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -104,41 +101,21 @@ public record SystemContext(
    * Returns the rows of {@code convoy.definitions}, which a logical backup reads without writing.
    */
   List<Definition> listDefinitionRows() {
-    return readsRetainedSnapshot() || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)
-        ? listCommittedDefinitions()
-        : new DefinitionLister(this, /* requiresPositions= */ false).listDefinitions();
-  }
-
-  /**
-   * For a snapshot without uncommitted objects. Below cluster version 5 a drop removes the counter
-   * of a sequence, so this raises 40001 if one has followed the snapshot.
-   */
-  private List<Definition> listCommittedDefinitions() {
-    List<Definition> definitions =
-        new DefinitionLister(this, /* requiresPositions= */ true).listDefinitions();
-    if (snapshot.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
-      return definitions;
-    }
-    try (Snapshot latest = cluster.acquireSnapshot()) {
-      for (RelationDescriptor object : Securable.listOwnableObjects(snapshot.getCatalog())) {
-        if (object instanceof RelationDescriptor.Sequence
-            && latest.getContents().findRelation(object.relationId()).isEmpty()) {
-          throw new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "the position of sequence \"%s\" is unknown, because it was dropped after the snapshot; use a new snapshot, or finalize the upgrade"
-                  .formatted(object.name()));
-        }
-      }
-    }
-    return definitions;
+    boolean requiresPositions =
+        readsRetainedSnapshot() || settings.isEnabled(Setting.TRANSACTION_READ_ONLY);
+    return new DefinitionLister(this, requiresPositions).listDefinitions();
   }
 
   public List<BackupCatalog.Definition> listDefinitions() {
-    return listCommittedDefinitions().stream()
-        .map(
-            definition ->
-                new BackupCatalog.Definition(
-                    definition.kind(), definition.schema(), definition.name(), definition.sql()))
-        .toList();
+    return new DefinitionLister(this, /* requiresPositions= */ true)
+        .listDefinitions().stream()
+            .map(
+                definition ->
+                    new BackupCatalog.Definition(
+                        definition.kind(),
+                        definition.schema(),
+                        definition.name(),
+                        definition.sql()))
+            .toList();
   }
 }

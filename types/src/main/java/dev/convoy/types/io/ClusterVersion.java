@@ -1,7 +1,5 @@
 package dev.convoy.types.io;
 
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
 
 /**
@@ -29,16 +27,6 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
 
   public boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
-  }
-
-  /** Raises 55000 unless this is at least {@code required}, which {@code operation} needs. */
-  public void requireAtLeast(ClusterVersion required, String operation) {
-    if (!isAtLeast(required)) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "%s needs cluster version %d, but the cluster has version %d; run 'convoy admin finalize-upgrade' first"
-              .formatted(operation, required.number, number));
-    }
   }
 
   /** Returns this version, or throws if this build lacks its rules. */

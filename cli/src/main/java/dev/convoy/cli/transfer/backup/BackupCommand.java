@@ -299,8 +299,8 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     try (Client client = Client.connectWithFixedSettings(connection, partIndex)) {
-      // See splitTable. A node of release 0.3.0 lacks the setting.
-      var _ = client.tryExecute("SET convoy.restore_mode = on");
+      // See splitTable.
+      client.execute("SET convoy.restore_mode = on");
       // The call fails if the snapshot has expired, and otherwise extends its life.
       client.execute(
           "SET convoy.snapshot_id = %1$d; SELECT pg_catalog.convoy_retain_snapshot(%1$d)"

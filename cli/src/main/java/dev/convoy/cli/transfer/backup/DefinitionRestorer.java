@@ -68,7 +68,7 @@ final class DefinitionRestorer {
   private final List<Definition> sharedObjects;
   private final SourceColumnChecker sourceColumns;
   private final RestoreProgress progress;
-  private final TableMarker marker;
+
   private final CallQualifier qualifier;
   private final Set<String> loadedLabels;
   private final Map<String, Definition> viewOwnersByLabel;
@@ -92,17 +92,14 @@ final class DefinitionRestorer {
   private final Set<String> earlyChecks = new HashSet<>();
 
   DefinitionRestorer(
-      RestoreSource source,
-      List<String> tableNames,
-      boolean isSuperuser,
-      TableMarker marker,
-      CallQualifier qualifier) {
+      RestoreSource source, List<String> tableNames, boolean isSuperuser, CallQualifier qualifier) {
+
     this.qualifier = qualifier;
     List<Definition> definitions =
         source.definitions().stream()
             .map(definition -> definition.withSql(qualifier.qualifyCalls(definition.sql())))
             .toList();
-    this.marker = marker;
+
     loadedLabels = Set.copyOf(source.tableLabels());
     selector = new DefinitionSelector(definitions);
     steps = RestoreSteps.listSteps(definitions);
@@ -154,7 +151,7 @@ final class DefinitionRestorer {
       long stepBytes = estimateLoggedBytes(step);
       if (byteCount > 0 && byteCount + stepBytes > MAX_TRANSACTION_BYTES) {
         recordProgress(client, index, defaults);
-        marker.markTables(client, unmarkedLabels);
+        TableMarker.markTables(client, unmarkedLabels);
         unmarkedLabels.clear();
         client.execute("COMMIT; BEGIN");
         byteCount = 0;
@@ -370,12 +367,12 @@ final class DefinitionRestorer {
 
   /**
    * A table may take the name of a key, so a backup can have both. A single table's key takes no
-   * name that is in use, and release 0.3.0 refuses one.
+   * name that is in use.
    */
   private Definition removeUsedKeyName(Client client, Definition table) throws SQLException {
     TableDefinition creation = TableDefinition.parse(table.sql()).orElse(null);
     String keyName = creation == null ? null : creation.findKeyName().orElse(null);
-    if (creation == null || keyName == null || (selectedLabels.isEmpty() && marker.isSupported())) {
+    if (creation == null || keyName == null || selectedLabels.isEmpty()) {
       return table;
     }
     String name =

@@ -16,10 +16,6 @@ import picocli.CommandLine.Option;
 final class RepositoryBackup {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
-  /** Only a node of release 0.3.0 replies so. It identifies a schedule by its URI alone. */
-  private static final String OLD_NO_SCHEDULE_REPLY =
-      "has no schedule. The scheduled repositories are";
-
   @Mixin private RepositoryOptions repository = new RepositoryOptions();
 
   @Option(
@@ -61,12 +57,6 @@ final class RepositoryBackup {
                     "%d MB of the backup are in the repository.%n", byteCount / 1_000_000);
               }
             });
-    if (request instanceof RepositoryRequest.EndSchedule
-        && lines.getFirst().contains(OLD_NO_SCHEDULE_REPLY)) {
-      lines =
-          client.runRequest(
-              new RepositoryRequest.EndSchedule(repository.getLocation().uri()), _ -> {});
-    }
     lines.forEach(System.out::println);
     if (request instanceof RepositoryRequest.Backup && interval != null) {
       System.out.printf(

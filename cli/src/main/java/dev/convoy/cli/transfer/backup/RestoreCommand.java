@@ -82,8 +82,8 @@ public final class RestoreCommand implements Callable<Integer> {
     client.changeSettingIfAllowed("convoy.allow_large_catalog = on");
     client.changeSettingIfAllowed("convoy.allow_large_rows = on");
     client.execute("SET convoy.restore_materialized_views = on; SET check_function_bodies = off");
-    // A node of release 0.3.0 lacks the setting.
-    var _ = client.tryExecute("SET convoy.restore_mode = on");
+
+    client.execute("SET convoy.restore_mode = on");
     client.keepArgumentCollation();
     return client;
   }
@@ -93,14 +93,14 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, SQLException, ExecutionException, InterruptedException {
     RestoreProgress progressTable = source.progressTable();
     DefinitionRestorer definitions;
-    TableMarker marker;
+
     List<String> labels;
     try (Client client = openClient(0)) {
-      marker = TableMarker.create(client);
+
       definitions =
           new DefinitionRestorer(
-              source, tableNames, client.isSuperuser(), marker, CallQualifier.readFrom(client));
-      labels = createTables(client, source, definitions, marker);
+              source, tableNames, client.isSuperuser(), CallQualifier.readFrom(client));
+      labels = createTables(client, source, definitions);
     }
     List<String> omissions = new ArrayList<>(loadRows(source, labels));
     try (Client client = openClient(0)) {
@@ -108,7 +108,7 @@ public final class RestoreCommand implements Callable<Integer> {
       client.execute("BEGIN");
       progressTable.dropTable(client);
       if (source.isLogical()) {
-        marker.unmarkTables(client, labels);
+        TableMarker.unmarkTables(client, labels);
       }
       omissions.addAll(definitions.completeObjects(client));
       omissions.forEach(omission -> System.out.println("left out: " + omission));
@@ -126,7 +126,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Creates the objects unless they exist, and returns the labels of the tables to load. */
   private List<String> createTables(
-      Client client, RestoreSource source, DefinitionRestorer definitions, TableMarker marker)
+      Client client, RestoreSource source, DefinitionRestorer definitions)
       throws SQLException, IOException {
     RestoreProgress progressTable = source.progressTable();
     if (progressTable.hasTable(client) != source.isResumed()) {
@@ -150,9 +150,9 @@ public final class RestoreCommand implements Callable<Integer> {
     if (hasCreatedObjects) {
       progressTable.recordTables(client, labels);
       if (source.isLogical()) {
-        marker.markTables(client, labels);
+        TableMarker.markTables(client, labels);
       } else {
-        marker.markRepositoryTables(client, labels);
+        TableMarker.markRepositoryTables(client, labels);
       }
     } else {
       progressTable.requireUnchangedTables(client, labels);

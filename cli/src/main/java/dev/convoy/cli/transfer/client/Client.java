@@ -5,7 +5,6 @@ import dev.convoy.bench.client.Sql;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -107,18 +106,9 @@ public record Client(Connection connection) implements AutoCloseable {
     }
   }
 
-  /**
-   * Makes new functions and domain checks derive their collations as in release 0.3.0, whose nodes
-   * lack the setting. Call it outside a transaction block.
-   */
+  /** Makes new functions and domain checks derive their collations as in release 0.3.0. */
   public void keepArgumentCollation() throws SQLException {
-    try {
-      execute("SET " + Setting.KEEP_ARGUMENT_COLLATION.getParameterName() + " = on");
-    } catch (SQLException failure) {
-      if (!SqlState.UNDEFINED_OBJECT.getCode().equals(failure.getSQLState())) {
-        throw failure;
-      }
-    }
+    execute("SET " + Setting.KEEP_ARGUMENT_COLLATION.getParameterName() + " = on");
   }
 
   public static boolean isTransient(SQLException failure) {
@@ -197,10 +187,6 @@ public record Client(Connection connection) implements AutoCloseable {
             "SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = "
                 + SchemaFormatter.quoteLiteral(schema))
         .isEmpty();
-  }
-
-  public boolean hasClusterVersion(ClusterVersion version) throws SQLException {
-    return Sql.queryLong(connection, "SHOW convoy.cluster_version") >= version.number();
   }
 
   public boolean isSuperuser() throws SQLException {
