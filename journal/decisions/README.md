@@ -107,6 +107,7 @@
 
 ## Catalog
 
+- [Which order of sequence calls is promised](catalog/order_of_sequence_reads.md)
 - [Bounding the requests for a sequence](catalog/bounded_sequence_requests.md)
 - [The size of the catalog](catalog/catalog_size.md)
 - [The catalog types across an upgrade](catalog/catalog_types_across_an_upgrade.md)

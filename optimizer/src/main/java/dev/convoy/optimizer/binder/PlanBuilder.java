@@ -297,11 +297,15 @@ final class PlanBuilder {
   }
 
   /**
-   * A deferred value is computed below the operator that reads it. So if it calls a sequence, the
-   * earlier {@code values} that do are replaced by columns, which are computed before it.
+   * A deferred value is computed below the operator that reads it, and so is its guard. If either
+   * calls a sequence, the earlier {@code values} that do are replaced by columns, which are
+   * computed before it.
    */
   private List<Expression> computeEarlierCalls(List<Expression> values, Expression guard) {
-    int lastIndex = context.hasSequenceCall ? findLastIndex(values, this::lacksSequenceCall) : -1;
+    int lastIndex =
+        context.hasSequenceCall
+            ? findLastIndex(values, value -> lacksSequenceCall(value) || hasCallInGuard(value))
+            : -1;
     if (lastIndex <= 0) {
       return values;
     }
@@ -318,6 +322,26 @@ final class PlanBuilder {
       }
     }
     return ordered;
+  }
+
+  private boolean hasCallInGuard(Expression value) {
+    return Expressions.containsMatch(
+        value,
+        part ->
+            isConditional(part)
+                && part
+                    .getOperands()
+                    .subList(0, Math.max(0, findLastIndex(part.getOperands(), this::isIncomplete)))
+                    .stream()
+                    .anyMatch(context.deferredValues::dependsOnSequence));
+  }
+
+  /** Returns whether {@code expression} evaluates its operands in order, and only as needed. */
+  static boolean isConditional(Expression expression) {
+    return expression instanceof Case
+        || expression instanceof Coalesce
+        || expression instanceof And
+        || expression instanceof Or;
   }
 
   private boolean lacksSequenceCall(Expression value) {

@@ -15,6 +15,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.function.NodeActions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -29,7 +30,7 @@ final class SequenceOrder {
   record SequenceCall(String functionName, @Nullable String sequenceName) {
     boolean readsResultOf(SequenceCall other) {
       return (functionName.equals("currval") || functionName.equals("lastval"))
-          && (other.functionName.equals("nextval") || other.functionName.equals("setval"))
+          && other.isChange()
           && mayShareSequence(other);
     }
 
@@ -37,8 +38,22 @@ final class SequenceOrder {
       return functionName.equals("setval");
     }
 
-    boolean dependsOnOrder() {
-      return Set.of("nextval", "setval", "currval", "lastval").contains(functionName);
+    private boolean isChange() {
+      return isSetval() || functionName.equals("nextval");
+    }
+
+    /**
+     * Returns whether the order of this call and {@code other} decides more than which call of
+     * nextval gets which value. Only the session can tell whether two calls of setval with computed
+     * names have one sequence.
+     */
+    boolean conflictsWith(SequenceCall other) {
+      if (isSetval() && other.isSetval()) {
+        return sequenceName != null && equals(other);
+      }
+      return (isChange() || other.isChange())
+          && !functionName.equals(other.functionName)
+          && mayShareSequence(other);
     }
 
     boolean mayShareSequence(SequenceCall other) {
@@ -141,6 +156,13 @@ final class SequenceOrder {
       }
     }
     return true;
+  }
+
+  /** Returns the calls of {@code node} and of its inputs. */
+  static Set<SequenceCall> collectAllCalls(PlanNode node) {
+    Set<SequenceCall> calls = new HashSet<>(listCalls(NodeExpressions.getExpressions(node)));
+    node.getInputs().forEach(input -> calls.addAll(collectAllCalls(input)));
+    return calls;
   }
 
   /** Returns whether {@code node} or one of its inputs calls a sequence function. */

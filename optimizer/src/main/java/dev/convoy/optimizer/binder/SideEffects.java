@@ -54,7 +54,7 @@ final class SideEffects {
   static PlanNode enforceCalls(BindingContext context, PlanNode plan) {
     if (context.hasSequenceCall) {
       SequenceOrder.checkPlan(context, plan);
-      SetvalPositions.checkPlan(context, plan);
+      SequenceCallPositions.checkPlan(context, plan);
     }
     if (context.sideEffectCount == 0) {
       return enforceSequenceCalls(context, plan);

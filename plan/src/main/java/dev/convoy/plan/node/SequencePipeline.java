@@ -5,6 +5,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.function.NodeActions;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -33,6 +34,34 @@ public final class SequencePipeline {
   public static boolean setsSequence(PlanNode node) {
     return NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::setsSequence)
         || node.getInputs().stream().anyMatch(SequencePipeline::setsSequence);
+  }
+
+  /**
+   * Returns whether several operators call setval, in an order that depends on the plan. The binder
+   * has refused that for one literal name, so only computed names can lead to one sequence.
+   */
+  public static boolean hasUnorderedSetval(PlanNode root) {
+    List<Expression> calls = new ArrayList<>();
+    return collectSetvalCalls(root, calls) > 1
+        && !isPipeline(root)
+        && calls.stream().anyMatch(call -> !(call.getOperands().get(2) instanceof Constant));
+  }
+
+  /** Returns the count of the operators that have added to {@code calls}. */
+  private static int collectSetvalCalls(PlanNode node, List<Expression> calls) {
+    int previousCount = calls.size();
+    NodeExpressions.getExpressions(node).forEach(expression -> addSetvalCalls(expression, calls));
+    return (calls.size() > previousCount ? 1 : 0)
+        + node.getInputs().stream().mapToInt(input -> collectSetvalCalls(input, calls)).sum();
+  }
+
+  private static void addSetvalCalls(Expression expression, List<Expression> calls) {
+    if (Expressions.setsSequence(expression)) {
+      if (isChange(expression)) {
+        calls.add(expression);
+      }
+      expression.getOperands().forEach(operand -> addSetvalCalls(operand, calls));
+    }
   }
 
   private static boolean hasChain(PlanNode node, int callCount) {

@@ -69,9 +69,7 @@ public final class LiteralPlans {
           () -> {});
     }
     boolean hasSingleRows = SequencePipeline.isPipeline(plan);
-    if (hasSingleRows) {
-      context.sequences().markRowOrder();
-    }
+    context.sequences().startPlan(plan);
     BatchSource source =
         context.callInSlices(() -> openOperators(plan, hasSingleRows, context.evaluation()));
     return new BatchSource() {

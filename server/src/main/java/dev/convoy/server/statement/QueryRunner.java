@@ -15,7 +15,6 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.local.ResidentRows;
@@ -310,9 +309,7 @@ public final class QueryRunner {
   private QueryRows openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
     OwnWriteBarrier.awaitWrites(context, plan.getCurrent().plan());
-    if (SequencePipeline.isPipeline(plan.getCurrent().plan().root())) {
-      context.sequences().markRowOrder();
-    }
+    context.sequences().startPlan(plan.getCurrent().plan().root());
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
 
     boolean isCacheEnabled = usesCaches && context.settings().isEnabled(Setting.ENABLE_CACHE);

@@ -4,6 +4,8 @@ import com.google.common.math.LongMath;
 import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.schema.SequencePosition;
 import dev.convoy.plan.catalog.RelationDescriptor.Sequence;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.types.SqlException;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -43,6 +45,7 @@ final class SequenceRequests {
   private final StatementContext context;
   private final Map<Sequence, Usage> usages = new LinkedHashMap<>();
   private boolean hasRowOrder;
+  private boolean hasUnorderedSetval;
 
   private enum CallKind {
     NEXTVAL,
@@ -69,9 +72,10 @@ final class SequenceRequests {
     this.context = context;
   }
 
-  /** Call if the statement makes all calls for one row before those for the next. */
-  void markRowOrder() {
-    hasRowOrder = true;
+  /** Takes the order of the statement's calls from its plan {@code root}. */
+  void startPlan(PlanNode root) {
+    hasRowOrder |= SequencePipeline.isPipeline(root);
+    hasUnorderedSetval |= SequencePipeline.hasUnorderedSetval(root);
   }
 
   long allocateValue(Sequence sequence) {
@@ -114,6 +118,10 @@ final class SequenceRequests {
   /** Later calls take effect together, in {@link #finish}. */
   void setPosition(Sequence sequence, SequencePosition position) {
     Usage usage = recordCall(sequence, CallKind.SETVAL);
+    if (hasUnorderedSetval && usage.setCount > 0) {
+      throw SqlException.createUnsupported(
+          "setval of sequence \"" + sequence.name() + "\" in several query levels");
+    }
     usage.position = position;
     usage.isPositionDeferred = usage.setCount >= MAX_PLAIN_COUNT;
     if (!usage.isPositionDeferred) {
@@ -153,8 +161,8 @@ final class SequenceRequests {
 
   /**
    * PostgreSQL alternates the calls of two expressions row by row, whereas a batch makes all calls
-   * of one first. Unless {@link #markRowOrder} was called, raises 0A000 once both kinds of call
-   * have been repeated without the other.
+   * of one first. Unless the plan is a {@link SequencePipeline}, raises 0A000 once both kinds of
+   * call have been repeated without the other.
    */
   private Usage recordCall(Sequence sequence, CallKind kind) {
     Usage usage = getUsage(sequence);

@@ -10,6 +10,7 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.RelationDescriptor.Sequence;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.SequenceOptions;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.server.activity.SequenceFunctions;
 import dev.convoy.server.security.Authorizer;
@@ -163,9 +164,11 @@ public final class SessionSequences implements SequenceFunctions {
     alterations.restoreForks(transaction);
   }
 
-  /** Call if the statement's plan is a {@link SequencePipeline}. */
-  synchronized void markRowOrder() {
-    getRequests().markRowOrder();
+  /** Call before the statement runs the plan {@code root}. */
+  synchronized void startPlan(PlanNode root) {
+    if (SequencePipeline.setsSequence(root)) {
+      getRequests().startPlan(root);
+    }
   }
 
   /** The snapshot of a statement lacks the sequences that it creates. */

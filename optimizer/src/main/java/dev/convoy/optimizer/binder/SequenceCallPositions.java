@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import dev.convoy.optimizer.binder.SequenceOrder.SequenceCall;
-import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
-import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Expand;
@@ -39,10 +36,11 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The rule for setval, which no rollback undoes: a bound statement raises 0A000 unless the number
- * of its calls, and their order among the other calls of the sequence, are the same in every plan.
+ * The rule for the calls whose order shows: a bound statement raises 0A000 unless each setval,
+ * currval, lastval and read of a position has the same order among the changes of its sequence in
+ * every plan. No rollback undoes setval, so the number of its calls must be the same too.
  */
-final class SetvalPositions {
+final class SequenceCallPositions {
   /** When the calls of an input are made, relative to the rows that it returns. */
   private enum Timing {
     BEFORE_FIRST_ROW,
@@ -77,15 +75,17 @@ final class SetvalPositions {
 
   private final Map<Integer, PlanNode> producersBySpoolId = new HashMap<>();
 
-  private SetvalPositions(BindingContext context, PlanNode plan) {
+  private SequenceCallPositions(BindingContext context, PlanNode plan) {
     this.context = context;
     isPipeline = SequencePipeline.isPipeline(plan);
     hasOrder = containsOrder(plan);
   }
 
   static void checkPlan(BindingContext context, PlanNode plan) {
-    if (SequencePipeline.setsSequence(plan)) {
-      var _ = new SetvalPositions(context, plan).checkNode(plan);
+    Set<SequenceCall> calls = SequenceOrder.collectAllCalls(plan);
+    if (calls.stream()
+        .anyMatch(call -> call.isSetval() || calls.stream().anyMatch(call::conflictsWith))) {
+      var _ = new SequenceCallPositions(context, plan).checkNode(plan);
     }
   }
 
@@ -114,8 +114,10 @@ final class SetvalPositions {
               "setval in a part of the statement that may be evaluated for other rows than it"
                   + " returns");
         }
-        if (earlierSites.stream().anyMatch(other -> conflicts(site.call(), other.call()))) {
-          throw createOrderFailure();
+        for (CallSite other : earlierSites) {
+          if (site.call().conflictsWith(other.call())) {
+            throw createOrderFailure(site.call(), other.call());
+          }
         }
         sites.add(passSite(node, index == 0, site));
       }
@@ -265,11 +267,7 @@ final class SetvalPositions {
     if (!Expressions.usesSequence(expression)) {
       return;
     }
-    boolean isOrdered =
-        expression instanceof Case
-            || expression instanceof Coalesce
-            || expression instanceof And
-            || expression instanceof Or;
+    boolean isOrdered = PlanBuilder.isConditional(expression);
     Set<Column> readColumns = new HashSet<>(earlierColumns);
     List<Expression> operands = expression.getOperands();
     for (int index = 0; index < operands.size(); index++) {
@@ -281,8 +279,8 @@ final class SetvalPositions {
     }
     SequenceCall call = SequenceOrder.findCall(expression);
     for (CallSite site : inputSites) {
-      if (call != null && conflicts(call, site.call()) && !precedesCall(site, readColumns)) {
-        throw createOrderFailure();
+      if (call != null && call.conflictsWith(site.call()) && !precedesCall(site, readColumns)) {
+        throw createOrderFailure(call, site.call());
       }
     }
   }
@@ -301,17 +299,6 @@ final class SetvalPositions {
     };
   }
 
-  /** Calls of setval with computed names are taken to set different sequences, as scripts do. */
-  private static boolean conflicts(SequenceCall first, SequenceCall second) {
-    if (first.isSetval() && second.isSetval()) {
-      return first.sequenceName() != null && first.equals(second);
-    }
-    return (first.isSetval() || second.isSetval())
-        && first.dependsOnOrder()
-        && second.dependsOnOrder()
-        && first.mayShareSequence(second);
-  }
-
   private boolean hasOneRow(PlanNode node) {
     return switch (node) {
       case SpoolScan scan when producersBySpoolId.containsKey(scan.spoolId()) ->
@@ -326,15 +313,16 @@ final class SetvalPositions {
   private static boolean containsOrder(PlanNode node) {
     return node instanceof Sort
         || (node instanceof Limit limit && !limit.order().isEmpty())
-        || node.getInputs().stream().anyMatch(SetvalPositions::containsOrder);
+        || node.getInputs().stream().anyMatch(SequenceCallPositions::containsOrder);
   }
 
   private boolean hasAtMostOneRow(PlanNode node) {
     return context.properties.isUnique(node, Set.of());
   }
 
-  private static SqlException createOrderFailure() {
+  private static SqlException createOrderFailure(SequenceCall first, SequenceCall second) {
     return SqlException.createUnsupported(
-        "setval in another query level than another call of its sequence");
+        "%s in another query level than %s of its sequence"
+            .formatted(first.functionName(), second.functionName()));
   }
 }
