@@ -6,6 +6,7 @@ import static dev.convoy.storage.TestShard.requestAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
@@ -82,7 +83,8 @@ final class LongDefaultTest {
         TestShard.addColumn(ORIGINAL, SqlType.NUMERIC, new BigDecimal("7".repeat(20_000)));
     try (TestShard shard = new TestShard(directory)) {
       shard.write(ORIGINAL, createRows(0, 3000, id -> createRow((long) id)));
-      assertThat(RecordCodec.encode(shard.store.summarizeTable(altered))).hasSizeLessThan(2 << 20);
+      assertThat(RecordCodec.encode(shard.store.summarizeTable(altered, SummaryScope.WHOLE_TABLE)))
+          .hasSizeLessThan(2 << 20);
     }
   }
 

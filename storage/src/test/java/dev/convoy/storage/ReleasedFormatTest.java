@@ -13,6 +13,7 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.storage.migration.LegacyCommand;
+import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
@@ -133,7 +134,8 @@ class ReleasedFormatTest {
             .contains(expected);
       }
       assertThat(
-              TableSummary.merge(TABLE, List.of(shard.store.summarizeTable(TABLE)))
+              TableSummary.merge(
+                      TABLE, List.of(shard.store.summarizeTable(TABLE, SummaryScope.WHOLE_TABLE)))
                   .columns()
                   .get(7)
                   .distinctCount())

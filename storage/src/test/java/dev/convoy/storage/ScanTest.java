@@ -27,6 +27,7 @@ import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
@@ -377,7 +378,10 @@ class ScanTest {
       other.write(table, createRows(99_900, 100_000, factory));
       TableStatistics statistics =
           TableSummary.merge(
-              table, List.of(shard.store.summarizeTable(table), other.store.summarizeTable(table)));
+              table,
+              List.of(
+                  shard.store.summarizeTable(table, SummaryScope.WHOLE_TABLE),
+                  other.store.summarizeTable(table, SummaryScope.WHOLE_TABLE)));
       assertThat(statistics.rowCount()).isEqualTo(100_000);
       ColumnStatistics key = statistics.columns().getFirst();
       assertThat(key.histogramBounds()).startsWith(0L).endsWith(99_999L);
@@ -396,7 +400,9 @@ class ScanTest {
   @Test
   void summarizesAnEmptyTable() {
     TableDescriptor table = createTableOfAllTypes();
-    assertThat(TableSummary.merge(table, List.of(shard.store.summarizeTable(table))))
+    assertThat(
+            TableSummary.merge(
+                table, List.of(shard.store.summarizeTable(table, SummaryScope.WHOLE_TABLE))))
         .isEqualTo(new TableStatistics(0, List.of()));
   }
 }

@@ -14,6 +14,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.storage.segment.PositionSet;
+import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
@@ -46,7 +47,8 @@ final class WideRowTest {
           assertThat(batch.getRetainedBytes()).isLessThan(2L * BatchSizes.TARGET_BYTES);
         }
       }
-      assertThat(shard.store.summarizeTable(table).sample().length).isBetween(1 << 19, 1 << 21);
+      assertThat(shard.store.summarizeTable(table, SummaryScope.WHOLE_TABLE).sample().length)
+          .isBetween(1 << 19, 1 << 21);
     }
   }
 

@@ -281,10 +281,22 @@ final class CatalogState {
 
   /** Returns the version of each table whose statistics are stale, by table id. */
   Map<Long, Long> listStaleTables() {
-    // Plans on an index use the statistics of its table.
-    return tables.getStaleTableIds().stream()
-        .filter(tableId -> contents.findIndex(tableId).isEmpty())
+    return streamChangedTables(true)
         .collect(Collectors.toMap(tableId -> tableId, tables::getVersion));
+  }
+
+  /** Returns the tables that have changed, but whose statistics are not stale, by table id. */
+  Map<Long, TableChanges> listChangedTables() {
+    return streamChangedTables(false)
+        .collect(
+            Collectors.toMap(tableId -> tableId, tableId -> tables.getState(tableId).getChanges()));
+  }
+
+  private Stream<Long> streamChangedTables(boolean isStale) {
+    // Plans on an index use the statistics of its table.
+    return tables.getChangedTableIds().stream()
+        .filter(tableId -> tables.getState(tableId).hasStaleStatistics() == isStale)
+        .filter(tableId -> contents.findIndex(tableId).isEmpty());
   }
 
   /** Returns the changes after {@code knownIndex}, or everything if some of them are forgotten. */

@@ -3,8 +3,10 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Table statistics as the metadata group keeps them. It passes the columns on without decoding
@@ -17,7 +19,8 @@ public record EncodedStatistics(long rowCount, byte[] encodedColumns) {
   private static final int MAX_BYTES = 4 << 20;
 
   @Tag("Columns")
-  private record Columns(List<ColumnStatistics> columns) {}
+  private record Columns(
+      List<ColumnStatistics> columns, @Appended TableStatistics.@Nullable Analysis analysis) {}
 
   public static EncodedStatistics encode(TableStatistics statistics) {
     EncodedStatistics encoded = encodeFully(statistics);
@@ -29,22 +32,34 @@ public record EncodedStatistics(long rowCount, byte[] encodedColumns) {
 
   private static EncodedStatistics encodeFully(TableStatistics statistics) {
     return new EncodedStatistics(
-        (long) statistics.rowCount(), RecordCodec.encode(new Columns(statistics.columns())));
+        (long) statistics.rowCount(),
+        RecordCodec.encode(new Columns(statistics.columns(), statistics.analysis())));
   }
 
   int getByteCount() {
     return encodedColumns.length;
   }
 
-  /** Drops the samples, or else the histograms and frequent values, or else the columns. */
+  /**
+   * Drops the new rows, or else the samples, or else the histograms and frequent values, or else
+   * the columns.
+   */
   EncodedStatistics reduceDetail() {
-    List<ColumnStatistics> columns = decode().columns();
+    TableStatistics statistics = decode();
+    TableStatistics.Analysis analysis = statistics.analysis();
+    List<ColumnStatistics> columns = statistics.columns();
+    if (analysis != null && !analysis.newRows().columns().isEmpty()) {
+      return encodeFully(
+          new TableStatistics(
+              (double) rowCount, columns, analysis.withNewRows(TableStatistics.NewRows.NONE)));
+    }
     boolean hasSamples = columns.stream().anyMatch(column -> column.sample().length > 0);
     EncodedStatistics reduced =
         encodeFully(
             new TableStatistics(
                 (double) rowCount,
-                columns.stream().map(column -> reduceColumn(column, hasSamples)).toList()));
+                columns.stream().map(column -> reduceColumn(column, hasSamples)).toList(),
+                analysis));
     return reduced.getByteCount() < getByteCount() ? reduced : EMPTY.withRowCount(rowCount);
   }
 
@@ -71,8 +86,8 @@ public record EncodedStatistics(long rowCount, byte[] encodedColumns) {
   /** Leaves out columns that were never collected, or that another release has encoded. */
   TableStatistics decode() {
     try {
-      return new TableStatistics(
-          (double) rowCount, RecordCodec.decode(encodedColumns, Columns.class).columns());
+      Columns decoded = RecordCodec.decode(encodedColumns, Columns.class);
+      return new TableStatistics((double) rowCount, decoded.columns(), decoded.analysis());
     } catch (RuntimeException e) {
       return new TableStatistics((double) rowCount, List.of());
     }

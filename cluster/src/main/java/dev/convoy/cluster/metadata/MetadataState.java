@@ -397,6 +397,11 @@ public final class MetadataState implements ReplicatedState {
     return catalog.listStaleTables();
   }
 
+  /** Returns the tables that have changed, but whose statistics are not stale, by table id. */
+  public synchronized Map<Long, TableChanges> listChangedTables() {
+    return catalog.listChangedTables();
+  }
+
   @Override
   public synchronized Capture capture() {
     return new MetadataCheckpoint(

@@ -23,7 +23,7 @@ record TableState(
   static final TableState EMPTY = new TableState(0, 0, 0, EncodedStatistics.EMPTY, 0, null);
 
   /** The relative change at which estimates are worth invalidating cached plans for. */
-  private static final double STALE_FRACTION = 0.1;
+  static final double STALE_FRACTION = 0.1;
 
   /** Also refreshes the estimated row count, so that it is right before the table is analyzed. */
   TableState withChange(
@@ -75,6 +75,10 @@ record TableState(
 
   boolean isReplacedAfter(long snapshotVersion) {
     return replacementVersion != null && replacementVersion > snapshotVersion;
+  }
+
+  TableChanges getChanges() {
+    return new TableChanges(rowCount, changedRowCount);
   }
 
   boolean hasStaleStatistics() {

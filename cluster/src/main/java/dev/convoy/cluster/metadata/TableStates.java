@@ -18,7 +18,7 @@ final class TableStates implements LegacyCatalog.Tables {
   private static final long MAX_STATISTICS_BYTES = 32 << 20;
 
   private final Map<Long, TableState> tables = new TreeMap<>();
-  private final Set<Long> staleTableIds = new HashSet<>();
+  private final Set<Long> changedTableIds = new HashSet<>();
   private final RecentChanges<Long> recentChanges = new RecentChanges<>();
   private long statisticsBytes;
   private long statisticsIndex;
@@ -86,8 +86,9 @@ final class TableStates implements LegacyCatalog.Tables {
     return Collections.unmodifiableMap(tables);
   }
 
-  Set<Long> getStaleTableIds() {
-    return Collections.unmodifiableSet(staleTableIds);
+  /** Returns the tables whose statistics need an analysis or a refresh. */
+  Set<Long> getChangedTableIds() {
+    return Collections.unmodifiableSet(changedTableIds);
   }
 
   RecentChanges<Long> getRecentChanges() {
@@ -108,7 +109,7 @@ final class TableStates implements LegacyCatalog.Tables {
   /** {@code image} is the state after the entry {@code index}. */
   void restoreImage(CatalogState.Image image, long index) {
     tables.clear();
-    staleTableIds.clear();
+    changedTableIds.clear();
     statisticsBytes = 0;
     statisticsIndex = 0;
     lastTableId = image.lastTableId();
@@ -127,7 +128,7 @@ final class TableStates implements LegacyCatalog.Tables {
     }
   }
 
-  private TableState getState(long tableId) {
+  TableState getState(long tableId) {
     return tables.getOrDefault(tableId, TableState.EMPTY);
   }
 
@@ -138,10 +139,11 @@ final class TableStates implements LegacyCatalog.Tables {
     TableState table = getState(tableId);
     statisticsBytes += table.statistics().getByteCount();
     statisticsIndex = Math.max(statisticsIndex, table.statisticsIndex());
-    if (table.hasStaleStatistics()) {
-      staleTableIds.add(tableId);
+    if (table.hasStaleStatistics()
+        || table.changedRowCount() >= TableChanges.MIN_CHANGED_ROW_COUNT) {
+      changedTableIds.add(tableId);
     } else {
-      staleTableIds.remove(tableId);
+      changedTableIds.remove(tableId);
     }
     recentChanges.recordChange(tableId, index);
   }

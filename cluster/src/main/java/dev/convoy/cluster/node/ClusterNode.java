@@ -370,10 +370,14 @@ public final class ClusterNode implements Cluster {
             new LossRecovery(gateway, shards, replacedShards).recoverRows();
           }
         });
+    StatisticsRefresher refresher = new StatisticsRefresher(gateway, statistics);
     repeatOnMetadataLeader(
         "statistics",
         STATISTICS_INTERVAL,
-        state -> statistics.analyzeStaleTables(state.listStaleTables()));
+        state -> {
+          statistics.analyzeStaleTables(state.listStaleTables());
+          refresher.refreshTables(state.listChangedTables());
+        });
   }
 
   private void updateFormatVersion() {

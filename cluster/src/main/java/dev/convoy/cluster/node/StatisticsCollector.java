@@ -15,6 +15,7 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummary;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -80,18 +82,13 @@ final class StatisticsCollector {
     if (table == null) {
       return;
     }
-    int shardCount =
-        table.distribution() == TableDistribution.REPLICATED ? 1 : snapshot.shardMap().shardCount();
-    List<CompletableFuture<TableSummary>> summaries =
-        IntStream.range(0, shardCount)
-            .map(snapshot.shardMap()::getGroupId)
-            .mapToObj(
-                groupId ->
-                    summarizeTable(snapshot, groupId, table)
-                        .thenApply(
-                            summary -> summary.limitSample(table, MAX_SAMPLE_BYTES / shardCount)))
-            .toList();
-    List<TableSummary> results = Futures.await(Futures.collectAll(summaries));
+    int shardCount = countShards(snapshot, table);
+    List<TableSummary> results =
+        collectSummaries(
+            table,
+            shardCount,
+            shardIndex ->
+                summarizeTable(snapshot, snapshot.shardMap().getGroupId(shardIndex), table));
     for (IndexDescriptor index :
         snapshot.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
       List<@Nullable Object> keys =
@@ -105,13 +102,65 @@ final class StatisticsCollector {
         var _ = gateway.spreadKeys(index, keys);
       }
     }
-    TableStatistics statistics =
-        callOnExecutor(() -> TableSummary.merge(table, results))
-            .expandToStoredColumns(table.getHistory());
+    TableStatistics merged = callOnExecutor(() -> TableSummary.merge(table, results));
+    TableStatistics.Analysis analysis =
+        new TableStatistics.Analysis(
+            merged.rowCount(),
+            results.stream().map(TableSummary::nextSegmentId).toList(),
+            0,
+            TableStatistics.NewRows.NONE);
+    publishStatistics(
+        snapshot, table, new TableStatistics(merged.rowCount(), merged.columns(), analysis));
+  }
+
+  /** Returns the number of shards that hold different rows of {@code table}. */
+  static int countShards(MetadataSnapshot snapshot, TableDescriptor table) {
+    return table.distribution() == TableDistribution.REPLICATED
+        ? 1
+        : snapshot.shardMap().shardCount();
+  }
+
+  /** {@code firstSegmentIds} has an element for each of the table's shards. */
+  TableStatistics.NewRows summarizeNewRows(
+      MetadataSnapshot snapshot, TableDescriptor table, List<Long> firstSegmentIds) {
+    int shardCount = firstSegmentIds.size();
+    List<TableSummary> summaries =
+        collectSummaries(
+            table,
+            shardCount,
+            shardIndex ->
+                shards.summarizeTable(
+                    snapshot.shardMap().getGroupId(shardIndex),
+                    table,
+                    SummaryScope.selectNewRows(firstSegmentIds.get(shardIndex), shardCount)));
+    TableStatistics merged = callOnExecutor(() -> TableSummary.merge(table, summaries));
+    return new TableStatistics.NewRows(merged.rowCount(), merged.columns());
+  }
+
+  /** {@code statistics} describe the current columns of {@code table} at {@code snapshot}. */
+  void publishStatistics(
+      MetadataSnapshot snapshot, TableDescriptor table, TableStatistics statistics) {
     Futures.await(
         metadata.execute(
             new MetadataCommand.SetStatistics(
-                tableId, snapshot.version(), EncodedStatistics.encode(statistics))));
+                table.tableId(),
+                snapshot.version(),
+                EncodedStatistics.encode(statistics.expandToStoredColumns(table.getHistory())))));
+  }
+
+  private static List<TableSummary> collectSummaries(
+      TableDescriptor table,
+      int shardCount,
+      IntFunction<CompletableFuture<TableSummary>> summarizeShard) {
+    return Futures.await(
+        Futures.collectAll(
+            IntStream.range(0, shardCount)
+                .mapToObj(summarizeShard)
+                .map(
+                    future ->
+                        future.thenApply(
+                            summary -> summary.limitSample(table, MAX_SAMPLE_BYTES / shardCount)))
+                .toList()));
   }
 
   /** Concurrent analyses on virtual threads would occupy every carrier thread. */
@@ -161,6 +210,7 @@ final class StatisticsCollector {
         resolution.outcomes().isEmpty()
             ? CompletableFuture.allOf()
             : shards.append(groupId, new ShardEntry(resolution, List.of(), List.of()));
-    return resolved.thenCompose(_ -> shards.summarizeTable(groupId, table));
+    return resolved.thenCompose(
+        _ -> shards.summarizeTable(groupId, table, SummaryScope.WHOLE_TABLE));
   }
 }

@@ -6,6 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TableInventory;
+import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -214,14 +215,15 @@ public final class ShardClient {
   }
 
   /** Returns the statistics of the resolved rows of {@code table} on one shard. */
-  public CompletableFuture<TableSummary> summarizeTable(int groupId, TableDescriptor table) {
+  public CompletableFuture<TableSummary> summarizeTable(
+      int groupId, TableDescriptor table, SummaryScope scope) {
     return leaders.callQueued(
         groupId,
         TIMEOUT,
         attempt ->
             attempt.send(
                 ShardProtocol.SUMMARIZE,
-                new ShardProtocol.Summarize(groupId, table),
+                new ShardProtocol.Summarize(groupId, table, scope),
                 QUEUE_TIMEOUT));
   }
 

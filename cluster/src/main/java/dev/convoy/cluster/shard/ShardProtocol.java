@@ -4,6 +4,7 @@ import dev.convoy.cluster.ShardSize;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.TableInventory;
+import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -82,5 +83,5 @@ final class ShardProtocol {
   record Measure(int groupId) {}
 
   @Tag("Summarize")
-  record Summarize(int groupId, TableDescriptor table) {}
+  record Summarize(int groupId, TableDescriptor table, SummaryScope scope) {}
 }

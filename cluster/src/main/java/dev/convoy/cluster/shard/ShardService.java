@@ -109,7 +109,7 @@ public final class ShardService {
         (_, request) -> {
           ReplicaStore store = getLeader(request.groupId()).getState().getStore();
           return CompletableFuture.supplyAsync(
-              () -> store.summarizeTable(request.table()), summaryExecutor);
+              () -> store.summarizeTable(request.table(), request.scope()), summaryExecutor);
         });
   }
 

@@ -30,6 +30,18 @@ final class StatisticsLimitTest {
   }
 
   @Test
+  void dropsTheNewRowsBeforeTheSamples() {
+    List<ColumnStatistics> columns = encodeColumns(30).decode().columns();
+    TableStatistics.Analysis analysis =
+        new TableStatistics.Analysis(
+            500, List.of(7L), 100, new TableStatistics.NewRows(100, columns));
+    TableStatistics decoded =
+        EncodedStatistics.encode(new TableStatistics(600, columns, analysis)).decode();
+    assertThat(decoded.columns()).hasSize(30).allMatch(column -> column.sample().length > 0);
+    assertThat(decoded.analysis()).isEqualTo(analysis.withNewRows(TableStatistics.NewRows.NONE));
+  }
+
+  @Test
   void boundsWhatAGatewayHoldsOfManyTables() {
     List<Long> tableIds = LongStream.rangeClosed(1, 20).boxed().toList();
     CatalogState catalog = new CatalogState();

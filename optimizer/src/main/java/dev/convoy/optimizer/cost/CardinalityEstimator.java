@@ -47,11 +47,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the output of one operator from the estimates of its inputs. */
 public final class CardinalityEstimator {
   /** The distinct count of a column that has no statistics. */
   private static final double DEFAULT_DISTINCT_COUNT = 200;
+
+  /** An analysis says nothing about a table that has grown to this many times its rows. */
+  private static final double MAX_TRUSTED_GROWTH = 4;
 
   private static final double SET_FUNCTION_ROW_COUNT = 10;
 
@@ -173,6 +177,10 @@ public final class CardinalityEstimator {
     // A table that was empty when it was last measured may have been loaded since.
     double rowCount =
         statistics.rowCount() > 0 ? statistics.rowCount() : TableStatistics.UNKNOWN.rowCount();
+    TableStatistics.Analysis analysis = statistics.analysis();
+    boolean isDescribed =
+        statistics.rowCount() > 0
+            && (analysis == null || rowCount < MAX_TRUSTED_GROWTH * analysis.rowCount());
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
     for (int index = 0; index < scan.columns().size(); index++) {
       Column column = scan.columns().get(index);
@@ -181,7 +189,7 @@ public final class CardinalityEstimator {
           ordinal == TableDescriptor.ROW_ID_ORDINAL
               || scan.table().primaryKey().equals(List.of(ordinal));
       ColumnEstimate estimate =
-          ordinal >= 0 && ordinal < statistics.columns().size() && statistics.rowCount() > 0
+          ordinal >= 0 && ordinal < statistics.columns().size() && isDescribed
               ? ColumnEstimate.createFromStatistics(
                   column.type(), statistics.columns().get(ordinal), rowCount)
               : ColumnEstimate.createUniform(
@@ -194,7 +202,27 @@ public final class CardinalityEstimator {
                   isUnique ? rowCount : Math.min(rowCount, estimate.distinctCount())),
               rowCount));
     }
-    return new RelationEstimate(rowCount, columns, true);
+    return new RelationEstimate(
+        rowCount,
+        columns,
+        true,
+        analysis == null ? null : estimateNewRows(scan, analysis.newRows()));
+  }
+
+  private static @Nullable RelationEstimate estimateNewRows(
+      Scan scan, TableStatistics.NewRows rows) {
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    for (int index = 0; index < scan.columns().size(); index++) {
+      Column column = scan.columns().get(index);
+      int ordinal = scan.ordinals().get(index);
+      if (ordinal >= 0 && ordinal < rows.columns().size()) {
+        columns.put(
+            column,
+            ColumnEstimate.createFromStatistics(
+                column.type(), rows.columns().get(ordinal), rows.rowCount()));
+      }
+    }
+    return columns.isEmpty() ? null : new RelationEstimate(rows.rowCount(), columns, true, null);
   }
 
   public static RelationEstimate estimateProject(

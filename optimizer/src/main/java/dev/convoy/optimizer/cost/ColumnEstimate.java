@@ -5,6 +5,7 @@ import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -289,6 +290,21 @@ public record ColumnEstimate(
         minimum,
         maximum,
         statistics,
+        tableRowCount,
+        blockFraction,
+        isAscending);
+  }
+
+  /** The column must have statistics. */
+  ColumnEstimate withFrequentValue(ColumnStatistics.FrequentValue value) {
+    return new ColumnEstimate(
+        distinctCount,
+        nullFraction,
+        byteCount,
+        Math.max(maxFrequency, value.fraction()),
+        minimum,
+        maximum,
+        Objects.requireNonNull(statistics).withFrequentValue(value),
         tableRowCount,
         blockFraction,
         isAscending);

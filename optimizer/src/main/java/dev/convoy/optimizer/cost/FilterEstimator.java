@@ -18,7 +18,6 @@ import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.expression.Placeholders;
-import dev.convoy.types.BoxedValues;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +66,10 @@ public final class FilterEstimator {
       return input;
     }
     FilterEstimator estimator = new FilterEstimator(input, conjuncts);
+    NewRowsEstimator corrector = NewRowsEstimator.create(input, conjuncts);
+    if (corrector != null) {
+      estimator.raiseSelectivity(corrector);
+    }
     RelationEstimate sample = input.withRowCount(input.rowCount() * estimator.selectivity);
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(sample.columns());
     estimator.restricted.forEach(
@@ -86,11 +89,46 @@ public final class FilterEstimator {
             column.isClustered()
                 ? column.withBlockFraction(column.blockFraction() * estimator.blockFraction)
                 : column);
+    if (corrector != null) {
+      columns.replaceAll(
+          (column, estimate) ->
+              estimator.restricted.containsKey(column)
+                  ? estimate
+                  : corrector.correctFrequentValues(column, estimate, sample.rowCount()));
+    }
     return new RelationEstimate(sample.rowCount(), columns);
   }
 
   public static double estimateSelectivity(RelationEstimate input, List<Expression> conjuncts) {
+    NewRowsEstimator corrector = NewRowsEstimator.create(input, conjuncts);
+    if (corrector == null) {
+      return estimateFromAnalysis(input, conjuncts);
+    }
+    FilterEstimator estimator = new FilterEstimator(input, conjuncts);
+    estimator.raiseSelectivity(corrector);
+    return estimator.selectivity;
+  }
+
+  /** As {@link #estimateSelectivity}, without the new rows of {@code input}. */
+  static double estimateFromAnalysis(RelationEstimate input, List<Expression> conjuncts) {
     return conjuncts.isEmpty() ? 1 : new FilterEstimator(input, conjuncts).selectivity;
+  }
+
+  /** More rows within the ranges of ascending columns also have more values, in more blocks. */
+  private void raiseSelectivity(NewRowsEstimator corrector) {
+    double rowCount = Math.max(1, selectivity * input.rowCount());
+    double factor = Math.min(input.rowCount(), corrector.correctRowCount(rowCount)) / rowCount;
+    if (factor > 1) {
+      selectivity = factor * rowCount / input.rowCount();
+      blockFraction = Math.max(blockFraction, selectivity);
+      restricted.replaceAll(
+          (_, column) ->
+              column.isAscending()
+                      && !column.hasRecurringValues()
+                      && Double.isFinite(column.minimum())
+                  ? column.withDistinctCount(factor * column.distinctCount())
+                  : column);
+    }
   }
 
   private static boolean isDescribedByStatistics(Expression conjunct) {
@@ -106,7 +144,7 @@ public final class FilterEstimator {
   }
 
   private double estimateOperand(Expression predicate) {
-    return estimateSelectivity(input, Expressions.getConjuncts(predicate));
+    return estimateFromAnalysis(input, Expressions.getConjuncts(predicate));
   }
 
   private double applyConjunct(Expression conjunct) {
@@ -210,8 +248,7 @@ public final class FilterEstimator {
       return remainingFraction / estimate.distinctCount();
     }
     for (ColumnStatistics.FrequentValue frequent : statistics.frequentValues()) {
-      if (frequent.value().getClass() == value.getClass()
-          && BoxedValues.compare(frequent.value(), value) == 0) {
+      if (frequent.hasValue(value)) {
         return frequent.fraction();
       }
       remainingFraction -= frequent.fraction();

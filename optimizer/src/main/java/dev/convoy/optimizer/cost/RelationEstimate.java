@@ -15,13 +15,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The estimated size of a relation. {@code columns} has exactly its output columns. {@code isTable}
  * says that it is a whole table, so that the samples of its columns describe it.
+ *
+ * @param newRows of a whole table, the part that was written after its analysis, if that is known
  */
 public record RelationEstimate(
-    double rowCount, Map<Column, ColumnEstimate> columns, boolean isTable) {
+    double rowCount,
+    Map<Column, ColumnEstimate> columns,
+    boolean isTable,
+    @Nullable RelationEstimate newRows) {
   /** Keeps products of many estimates finite. */
   private static final double MAX_ROW_COUNT = 1e24;
 
@@ -35,7 +41,7 @@ public record RelationEstimate(
   }
 
   public RelationEstimate(double rowCount, Map<Column, ColumnEstimate> columns) {
-    this(rowCount, columns, false);
+    this(rowCount, columns, false, null);
   }
 
   public boolean containsColumn(Column column) {

@@ -12,6 +12,7 @@ import dev.convoy.storage.checkpoint.CheckpointLoader;
 import dev.convoy.storage.migration.CommandReplay;
 import dev.convoy.storage.migration.ManifestConverter;
 import dev.convoy.storage.scan.TableReader;
+import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummarizer;
 import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.storage.table.DiskSpace;
@@ -303,11 +304,12 @@ public final class ReplicaStore implements AutoCloseable {
     return files.getDeletedBytes();
   }
 
-  public TableSummary summarizeTable(TableDescriptor table) {
+  public TableSummary summarizeTable(TableDescriptor table, SummaryScope scope) {
     return TableSummarizer.summarize(
         Objects.requireNonNullElseGet(
             state.tables.get(table.tableId()), () -> new StoredTable(table, files)),
-        table);
+        table,
+        scope);
   }
 
   /**

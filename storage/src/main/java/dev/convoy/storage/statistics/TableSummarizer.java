@@ -8,6 +8,7 @@ import dev.convoy.storage.segment.DistinctSketch;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.table.ColumnRanges;
+import dev.convoy.storage.table.DeleteFilter;
 import dev.convoy.storage.table.RecentValues;
 import dev.convoy.storage.table.SegmentIndex;
 import dev.convoy.storage.table.StoredSegment;
@@ -29,11 +30,11 @@ import java.util.stream.IntStream;
 
 /** Computes a {@link TableSummary} from stored sketches and a sample. */
 public final class TableSummarizer {
-  private static final int MAX_SAMPLE_SIZE = 2048;
   // One node merges the samples of all shards.
   private static final int MAX_SAMPLE_BYTES = 1 << 20;
-  // Sampled rows are taken from at most this many blocks, which bounds the reads of a cold table.
-  private static final int MAX_SAMPLED_BLOCK_COUNT = 256;
+  // A full sample takes at least this many rows from a block, which bounds the reads of a cold
+  // table.
+  private static final int MIN_ROWS_PER_SAMPLED_BLOCK = 8;
 
   private final List<SqlType> types;
   private final BatchBuilder sample;
@@ -67,7 +68,8 @@ public final class TableSummarizer {
       List<byte[]> sketches,
       long storedRowCount,
       long storedBytes,
-      long blockCount) {
+      long blockCount,
+      int maxSampleSize) {
     types = table.getColumnTypes();
     sample = new BatchBuilder(types);
     for (int storedOrdinal : table.getHistory().storedOrdinals()) {
@@ -78,19 +80,20 @@ public final class TableSummarizer {
         Math.min(
             1,
             Math.min(
-                (double) MAX_SAMPLE_SIZE / storedRowCount,
-                (double) MAX_SAMPLE_BYTES / storedBytes));
+                (double) maxSampleSize / storedRowCount, (double) MAX_SAMPLE_BYTES / storedBytes));
+    int maxBlockCount = maxSampleSize / MIN_ROWS_PER_SAMPLED_BLOCK;
     minBlockSampleSize =
-        blockCount > MAX_SAMPLED_BLOCK_COUNT
-            ? Math.max(1, (int) Math.round(samplingRate * storedRowCount) / MAX_SAMPLED_BLOCK_COUNT)
+        blockCount > maxBlockCount
+            ? Math.max(1, (int) Math.round(samplingRate * storedRowCount) / maxBlockCount)
             : 1;
   }
 
   /**
-   * Summarizes the rows of {@code table} that are not aborted, so that a load counts before it is
-   * resolved.
+   * Summarizes the rows of {@code table} in {@code scope} that are not aborted, so that a load
+   * counts before it is resolved.
    */
-  public static TableSummary summarize(StoredTable table, TableDescriptor descriptor) {
+  public static TableSummary summarize(
+      StoredTable table, TableDescriptor descriptor, SummaryScope scope) {
     ScanFilter filter =
         new ScanFilter(
             ScanRequest.createUnfiltered(
@@ -102,19 +105,23 @@ public final class TableSummarizer {
       index = table.getSegmentIndex();
     }
     try (var _ = contents.pin()) {
+      List<StoredSegment> selected =
+          contents.segments().stream()
+              .filter(stored -> stored.id() >= scope.firstSegmentId())
+              .toList();
       // The added columns of a pending segment may be other ones.
       List<Segment> segments =
-          contents.segments().stream()
+          selected.stream()
               .filter(stored -> descriptor.history() == null || stored.stamp().isCommitted())
               .map(StoredSegment::segment)
               .toList();
+      int storedColumnCount = descriptor.getHistory().types().size();
       TableSummarizer summarizer =
           new TableSummarizer(
               descriptor,
-              table
-                  .getSketchCache()
-                  .mergeSketches(index, descriptor.getHistory().types().size())
-                  .sketches(),
+              scope.isWholeTable()
+                  ? table.getSketchCache().mergeSketches(index, storedColumnCount).sketches()
+                  : mergeSketches(segments, storedColumnCount),
               contents.recentRows().getRowCount()
                   + segments.stream().mapToLong(Segment::getRowCount).sum(),
               IntStream.range(0, contents.recentRows().getRowCount())
@@ -123,14 +130,37 @@ public final class TableSummarizer {
                   + segments.stream()
                       .mapToLong(segment -> segment.estimateDecodedBytes(descriptor))
                       .sum(),
-              segments.stream().mapToLong(Segment::getBlockCount).sum());
-      if (!segments.isEmpty()) {
+              segments.stream().mapToLong(Segment::getBlockCount).sum(),
+              scope.maxSampleSize());
+      if (scope.isWholeTable() && !segments.isEmpty()) {
         summarizer.addRanges(index.getRanges());
       }
       segments.forEach(summarizer::addSegment);
       summarizer.addRecentRows(contents.recentRows());
-      return summarizer.finish(table.estimateRowCount());
+      return summarizer.finish(
+          contents.recentRows().getRowCount()
+              + selected.stream()
+                  .mapToLong(
+                      stored ->
+                          stored.segment().getRowCount()
+                              - stored.marks().countMarks(DeleteFilter.NOT_ABORTED))
+                  .sum(),
+          Math.max(0, index.getTotals().maximumId() + 1));
     }
+  }
+
+  private static List<byte[]> mergeSketches(List<Segment> segments, int columnCount) {
+    List<byte[]> merged = new ArrayList<>();
+    for (int ordinal = 0; ordinal < columnCount; ordinal++) {
+      DistinctSketch sketch = new DistinctSketch();
+      for (Segment segment : segments) {
+        if (ordinal < segment.getColumnCount()) {
+          sketch.addSketch(segment.readDistinctSketch(ordinal));
+        }
+      }
+      merged.add(sketch.toByteArray());
+    }
+    return merged;
   }
 
   private void addRanges(ColumnRanges ranges) {
@@ -210,7 +240,7 @@ public final class TableSummarizer {
     sample.appendSelected(recent, rows, 0, rows.length);
   }
 
-  private TableSummary finish(long rowCount) {
+  private TableSummary finish(long rowCount, long nextSegmentId) {
     List<TableSummary.ColumnSummary> summaries = new ArrayList<>();
     for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
       ColumnState column = columns.get(ordinal);
@@ -230,6 +260,6 @@ public final class TableSummarizer {
     }
     ByteWriter output = new ByteWriter();
     BatchCodec.write(sample.toBatch(), output);
-    return new TableSummary(rowCount, summaries, output.toByteArray());
+    return new TableSummary(rowCount, summaries, output.toByteArray(), nextSegmentId);
   }
 }

@@ -25,13 +25,15 @@ import java.util.stream.IntStream;
  * The statistics of one table on one shard.
  *
  * @param sample a uniform sample of the rows, as an encoded batch
+ * @param nextSegmentId the first segment of the table that did not exist yet
  */
 @Tag("TableSummary")
-public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sample) {
-  private static final int MAX_MERGED_SAMPLE_SIZE = 16_384;
+public record TableSummary(
+    long rowCount, List<ColumnSummary> columns, byte[] sample, long nextSegmentId) {
+  static final int MAX_MERGED_SAMPLE_SIZE = 16_384;
   private static final int MAX_SAMPLE_BYTE_COUNT = 128 * 1024;
   private static final int BUCKET_COUNT = 100;
-  private static final int MAX_FREQUENT_VALUE_COUNT = 32;
+  static final int MAX_FREQUENT_VALUE_COUNT = 32;
   // Fewer occurrences in a sample say little about a value's frequency.
   private static final int MIN_SAMPLED_OCCURRENCES = 8;
   private static final int MAX_VALUE_LENGTH = 256;
@@ -81,7 +83,7 @@ public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sa
         rows, Math.max(1, rows.getRowCount() * maxBytes / sample.length), thinned);
     ByteWriter output = new ByteWriter();
     BatchCodec.write(thinned.toBatch(), output);
-    return new TableSummary(rowCount, columns, output.toByteArray());
+    return new TableSummary(rowCount, columns, output.toByteArray(), nextSegmentId);
   }
 
   private static void appendEvenlySpacedRows(Batch rows, long maxRowCount, BatchBuilder target) {
