@@ -20,6 +20,7 @@
     <module>distributed</module>
     <module>cluster</module>
     <module>server</module>
+    <module>simulation</module>
     <module>bench</module>
     <module>cli</module>
     <module>integration-tests</module>

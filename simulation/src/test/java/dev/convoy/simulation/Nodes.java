@@ -1,0 +1,191 @@
+package dev.convoy.simulation;
+
+import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.ShardMap;
+import dev.convoy.cluster.SyncRecordLocation;
+import dev.convoy.server.Node;
+import dev.convoy.server.NodeConfiguration;
+import dev.convoy.server.NodePorts;
+import dev.convoy.simulation.environment.Scheduler;
+import dev.convoy.simulation.environment.SimulatedProcess;
+import dev.convoy.simulation.network.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.postgresql.Driver;
+
+/** The node processes of one seed. Their ports exist only in the simulated network. */
+final class Nodes implements AutoCloseable {
+  private static final String CLUSTER_NAME = "simulation";
+  private static final int MAX_CONNECTION_COUNT = 100;
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Path directory;
+  private final Layout layout;
+  private final LongSupplier syncDelayNanos;
+  private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
+  private final Map<Integer, CompletableFuture<Node>> nodes = new HashMap<>();
+
+  /** The options that all nodes share. */
+  record Layout(
+      int nodeCount,
+      int shardCount,
+      int replicaCount,
+      long maxLogBytes,
+      Duration replacementDelay) {}
+
+  Nodes(
+      Scheduler scheduler,
+      Network network,
+      Path directory,
+      Layout layout,
+      LongSupplier syncDelayNanos) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.directory = directory;
+    this.layout = layout;
+    this.syncDelayNanos = syncDelayNanos;
+  }
+
+  List<Integer> listNodeIds() {
+    return IntStream.rangeClosed(1, layout.nodeCount()).boxed().toList();
+  }
+
+  SimulatedProcess getProcess(int nodeId) {
+    return processes.get(nodeId);
+  }
+
+  /** Starts a process on the node's directory, and returns at once. */
+  void startNode(int nodeId) {
+    SimulatedProcess process = new SimulatedProcess(scheduler, "node" + nodeId);
+    CompletableFuture<Node> started = new CompletableFuture<>();
+    processes.put(nodeId, process);
+    nodes.put(nodeId, started);
+    network.addProcess(process, nodeId);
+    resetSyncDelay(nodeId);
+    process.startThread(
+        "main",
+        () -> {
+          try {
+            Node node = new Node(createConfiguration(nodeId));
+            registerEndpoints(node);
+            started.complete(node);
+            throw new AssertionError("node " + nodeId + " has stopped", node.awaitFatalFailure());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  void resetSyncDelay(int nodeId) {
+    getProcess(nodeId).setSyncDelay(syncDelayNanos);
+  }
+
+  /** If {@code isSilent}, the node's peers get no notice. Its files keep all completed writes. */
+  void killNode(int nodeId, boolean isSilent) {
+    getProcess(nodeId).kill();
+    network.removeProcess(getProcess(nodeId), isSilent);
+  }
+
+  /** Shuts the node down as SIGTERM does, which transfers its leaderships. */
+  void stopNode(int nodeId) throws InterruptedException {
+    Node node = nodes.get(nodeId).join();
+    Runnable shutdown =
+        () -> {
+          try {
+            node.close();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    getProcess(nodeId).startThread("shutdown", shutdown).join();
+    killNode(nodeId, false);
+  }
+
+  Connection connect(int nodeId) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("user", "convoy");
+    properties.setProperty("sslmode", "disable");
+    return new Driver()
+        .connect(
+            "jdbc:postgresql://127.0.0.1:%d/convoy".formatted(getPorts(nodeId).sqlPort()),
+            properties);
+  }
+
+  @Override
+  public void close() {
+    processes.keySet().forEach(nodeId -> killNode(nodeId, true));
+  }
+
+  private NodeConfiguration createConfiguration(int nodeId) throws IOException {
+    List<NodeDescriptor> members =
+        listNodeIds().stream()
+            .map(
+                id ->
+                    new NodeDescriptor(
+                        id,
+                        "127.0.0.1",
+                        getPorts(id).getClusterPort(),
+                        List.of(NodeRole.DATA, NodeRole.METADATA)))
+            .toList();
+    ClusterConfig cluster =
+        new ClusterConfig(
+            members.get(nodeId - 1),
+            Files.createDirectories(directory.resolve("node" + nodeId)),
+            members,
+            ShardMap.createInitial(layout.shardCount()),
+            layout.replicaCount(),
+            ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
+            layout.replacementDelay(),
+            layout.maxLogBytes(),
+            null,
+            new SyncRecordLocation(
+                Files.createDirectories(directory.resolve("shm")), CLUSTER_NAME));
+    return new NodeConfiguration(
+        cluster,
+        CLUSTER_NAME,
+        InetAddress.getLoopbackAddress(),
+        getPorts(nodeId),
+        null,
+        MAX_CONNECTION_COUNT,
+        0);
+  }
+
+  private static NodePorts getPorts(int nodeId) {
+    return new NodePorts(NodePorts.DEFAULT_SQL_PORT + NodePorts.COUNT * nodeId);
+  }
+
+  /** A frame has only the hash of its endpoint's name. */
+  private void registerEndpoints(Node node) {
+    Object registry = readField(readField(node, "transport"), "handlers");
+    for (Object handler : ((Map<?, ?>) readField(registry, "handlers")).values()) {
+      network.getFrames().addEndpoint((String) readField(handler, "name"));
+    }
+  }
+
+  private static Object readField(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(owner.getClass() + " has no field " + name, e);
+    }
+  }
+}
