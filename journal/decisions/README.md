@@ -107,6 +107,7 @@
 
 ## Catalog
 
+- [Which order of sequence calls is promised](catalog/order_of_sequence_reads.md)
 - [Bounding the requests for a sequence](catalog/bounded_sequence_requests.md)
 - [The size of the catalog](catalog/catalog_size.md)
 - [The catalog types across an upgrade](catalog/catalog_types_across_an_upgrade.md)
@@ -183,6 +184,7 @@
 - [The live load on many machines](benchmark/live_load_on_many_machines.md)
 - [Running 2 TB on 197 one-core nodes](benchmark/many_machines.md)
 - [Projection to 40 TB with indexes](benchmark/projection.md)
+- [A benchmark that finds limits](benchmark/finding_limits.md)
 - [Figures of release 0.1.0](benchmark/release_0_1_0_figures.md)
 - [The second 2 TB acceptance with indexes](benchmark/second_acceptance.md)
 - [The live load on a second schema](benchmark/second_schema.md)
