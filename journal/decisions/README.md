@@ -53,6 +53,7 @@
 - [Writing and building indexes](storage/index_maintenance.md)
 - [Position indexes: a change by key costs a lookup](storage/position_indexes.md)
 - [What an update costs a replica](storage/replica_cost_of_updates.md)
+- [One extensible segment format](storage/segment_sections.md)
 - [Storage: layout, decoding and compaction](storage/storage.md)
 - [Bounding a replica's heap and mappings](storage/storage_memory.md)
 - [Summaries in segments](storage/stored_summaries.md)

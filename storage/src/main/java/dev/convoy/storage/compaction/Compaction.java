@@ -1,4 +1,5 @@
 package dev.convoy.storage.compaction;
+import dev.convoy.storage.segment.SegmentFormat;
 
 import static java.util.Objects.requireNonNull;
 
@@ -229,14 +230,15 @@ public final class Compaction implements AutoCloseable {
 
   private void writeOutput(Batch batch, int[] sourceRows, ValueSet rowIdRanges) {
     RowLayout layout = RowLayout.compute(descriptor, batch, job.command().clusteringOrdinal());
-    boolean isIndexed = job.clusterVersion().isAtLeast(ClusterVersion.V4);
+    SegmentFormat format = SegmentFormat.selectForCompaction(job.clusterVersion());
     ByteWriter bytes =
         new ByteWriter(Math.toIntExact(256 + SegmentWriter.estimateDecodedBytes(batch) / 4));
     SegmentWriter.writeSegment(
         batch,
         layout,
-        (isIndexed ? coverRowIds(batch) : rowIdRanges).coarsen(MAX_ROW_ID_RANGE_COUNT),
-        isIndexed ? descriptor : null,
+        (format == SegmentFormat.UNINDEXED ? rowIdRanges : coverRowIds(batch)).coarsen(MAX_ROW_ID_RANGE_COUNT),
+        descriptor,
+format,
         bytes);
     int[] rowsInOrder = new int[sourceRows.length];
     for (int position = 0; position < rowsInOrder.length; position++) {

@@ -1,8 +1,12 @@
 package dev.convoy.storage.segment;
+import dev.convoy.types.SqlException;
 
 import java.util.UUID;
 
-/** How a column's values are stored in one segment. The ordinals are part of the stored format. */
+/**
+ * How a column's values are stored in one segment. The ordinals are part of the stored format, so a
+ * new encoding is appended. It keeps its parameters in the column's symbols.
+ */
 public enum ColumnFormat {
   /** The code is the value. */
   LONG,
@@ -22,6 +26,15 @@ public enum ColumnFormat {
   UUID,
   /** Lengths and bytes, without block ranges. */
   BINARY;
+
+  /** Raises 0A000 for an encoding of a later release. */
+  static ColumnFormat ofOrdinal(int ordinal) {
+    ColumnFormat[] formats = values();
+    if (ordinal < 0 || ordinal >= formats.length) {
+      throw SqlException.createUnsupported("column encoding " + ordinal + " of a segment");
+    }
+    return formats[ordinal];
+  }
 
   /** Returns whether blocks store a code for each row, which a filter can test. */
   public boolean storesCodes() {

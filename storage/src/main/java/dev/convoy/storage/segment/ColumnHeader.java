@@ -89,7 +89,7 @@ public record ColumnHeader(
 
   static ColumnHeader read(ByteReader input) {
     return new ColumnHeader(
-        ColumnFormat.values()[input.readByte()],
+        ColumnFormat.ofOrdinal(input.readByte()),
         input.readVarLong(),
         input.readVarLong(),
         input.readBoolean(),

@@ -145,6 +145,18 @@ public record Inversions(
     return count;
   }
 
+  /** Writes an entry of {@link HeaderSections}. */
+  void writeEntry(ByteWriter output) {
+    write(output);
+    writeCopyLocations(output);
+  }
+
+  static Inversions readEntry(ByteReader input) {
+    Inversions inversions = read(input);
+    inversions.readCopyLocations(input);
+    return inversions;
+  }
+
   void write(ByteWriter output) {
     output.writeVarLong(earlierOrdinal);
     output.writeVarLong(laterOrdinal);

@@ -198,6 +198,15 @@ public record KeySummary(
         });
   }
 
+  void writeSubkeyHeader(ByteWriter output) {
+    output.writeVarLong(subkeyOrdinal);
+    writeHeader(output);
+  }
+
+  static KeySummary readSubkeyHeader(ByteReader input) {
+    return readHeader(input, input.readVarInt());
+  }
+
   static KeySummary readHeader(ByteReader input, int subkeyOrdinal) {
     KeySummary summary =
         new KeySummary(subkeyOrdinal, input.readVarInt(), Chunk.read(input), new HashMap<>());

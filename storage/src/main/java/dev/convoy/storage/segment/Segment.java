@@ -31,9 +31,6 @@ public final class Segment implements AutoCloseable {
 
   public static final int HIDDEN_COLUMN_COUNT = 2;
 
-  static final int FORMAT_VERSION = 3;
-  // The format version of a segment whose writer considered no position indexes.
-  static final int UNINDEXED_FORMAT_VERSION = 2;
   // "CVSG" in little-endian order.
   static final int MAGIC = 0x47535643;
   // The header's length, the format version and the magic number.
@@ -45,6 +42,7 @@ public final class Segment implements AutoCloseable {
   private final Path directory;
   private final long fileNumber;
   private final int byteCount;
+  private final int formatVersion;
   private final byte[] encodedHeader;
   private final Consumer<SqlException> corruptionListener;
   private final long decodedByteCount;
@@ -76,22 +74,21 @@ public final class Segment implements AutoCloseable {
     this.directory = directory;
     this.fileNumber = fileNumber;
     this.corruptionListener = corruptionListener;
-    int formatVersion;
     try (RandomAccessFile file = new RandomAccessFile(getPath().toFile(), "r")) {
       byteCount = Math.toIntExact(file.length());
       encodedHeader = readHeader(file);
       formatVersion =
           new ByteReader(readBytes(file, byteCount - 2 * Integer.BYTES, Integer.BYTES)).readInt();
     }
-    SegmentHeader decoded = SegmentHeader.decode(encodedHeader);
-    decodedByteCount = decoded.decodedByteCount();
-    blockCount = decoded.blockStarts().length - 1;
-    rowCount = decoded.blockStarts()[blockCount];
+    SegmentHeader decoded = SegmentHeader.decode(formatVersion, encodedHeader);
+    decodedByteCount = decoded.layout().decodedByteCount();
+    blockCount = decoded.layout().blockStarts().length - 1;
+    rowCount = decoded.layout().getRowCount();
     columnCount = decoded.columns().length - HIDDEN_COLUMN_COUNT;
-    orderOrdinal = decoded.orderOrdinal();
+    orderOrdinal = decoded.layout().orderOrdinal();
     orderMinimum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).minimum();
     orderMaximum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).maximum();
-    rowIdRanges = decoded.rowIdRanges();
+    rowIdRanges = decoded.layout().rowIdRanges();
     bankedKeys =
         decoded.positionIndexes().stream()
             .filter(index -> index.hashBits() > 0)
@@ -99,12 +96,7 @@ public final class Segment implements AutoCloseable {
             .map(index -> new BankedKeys(directory, index))
             .orElse(null);
     minimumRowId = decoded.getColumn(ROW_ID_ORDINAL).minimum();
-    // A writer of position indexes omits only those of ascending columns.
-    hasConsecutiveRowIds =
-        formatVersion > UNINDEXED_FORMAT_VERSION
-            && decoded.getColumn(ROW_ID_ORDINAL).maximum() - minimumRowId == rowCount - 1L
-            && decoded.positionIndexes().stream()
-                .noneMatch(index -> index.storedOrdinal() == ROW_ID_ORDINAL);
+    hasConsecutiveRowIds = decoded.hasConsecutiveRowIds();
   }
 
   /**
@@ -132,16 +124,17 @@ public final class Segment implements AutoCloseable {
     ByteReader trailer = new ByteReader(readBytes(file, headerEnd, byteCount - headerEnd));
     int checksum = trailer.readInt();
     int headerLength = trailer.readInt();
-    int formatVersion = trailer.readInt();
+    int version = trailer.readInt();
     if (trailer.readInt() != MAGIC || headerLength < 0 || headerLength > headerEnd) {
       throw reportCorruption("its trailer is invalid");
     }
-    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+    int maxVersion = SegmentFormat.SECTIONED.getVersion();
+    if (version < 1 || version > maxVersion) {
       throw reportCorruption(
-          "its format version is " + formatVersion + ", expected at most " + FORMAT_VERSION);
+          "its format version is " + version + ", expected at most " + maxVersion);
     }
     byte[] bytes = readBytes(file, headerEnd - headerLength, headerLength);
-    if (checksum != Chunk.computeChecksum(bytes, 0, headerLength)) {
+    if (checksum != SegmentFormat.computeHeaderChecksum(version, bytes, 0, headerLength)) {
       throw reportCorruption("its header has a wrong checksum");
     }
     return bytes;
@@ -158,7 +151,7 @@ public final class Segment implements AutoCloseable {
   private SegmentHeader getHeader() {
     SegmentHeader current = header;
     if (current == null) {
-      current = SegmentHeader.decode(encodedHeader);
+      current = SegmentHeader.decode(formatVersion, encodedHeader);
       header = current;
       OpenSegments.PROCESS.add(this);
     }
@@ -288,11 +281,11 @@ public final class Segment implements AutoCloseable {
   }
 
   public int getBlockStart(int block) {
-    return getHeader().blockStarts()[block];
+    return getHeader().layout().blockStarts()[block];
   }
 
   public int getBlockRowCount(int block) {
-    int[] blockStarts = getHeader().blockStarts();
+    int[] blockStarts = getHeader().layout().blockStarts();
     return blockStarts[block + 1] - blockStarts[block];
   }
 
@@ -349,7 +342,7 @@ public final class Segment implements AutoCloseable {
 
   /** See {@link RowLayout#clusteringOrdinal}. */
   public int getClusteringOrdinal() {
-    return getHeader().clusteringOrdinal();
+    return getHeader().layout().clusteringOrdinal();
   }
 
   /** Returns the summary by the clustering key, which may have no runs, and those by subkeys. */

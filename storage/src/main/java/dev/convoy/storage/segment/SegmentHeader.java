@@ -1,29 +1,68 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.storage.segment.HeaderSections.Kind;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The header of a segment file.
  *
- * @param blockStarts the first position of each block, and then the row count
  * @param columns the table's columns, the row id and the version
+ * @param hasConsecutiveRowIds true only if each row's id is the smallest one plus its position
  * @param summaries the summary by the clustering key, which may have no runs, and those by subkeys
  */
 record SegmentHeader(
-    long decodedByteCount,
-    int orderOrdinal,
-    int clusteringOrdinal,
-    int[] blockStarts,
-    ValueSet rowIdRanges,
+    Layout layout,
+    boolean hasConsecutiveRowIds,
     ColumnHeader[] columns,
     List<Inversions> inversions,
     List<KeySummary> summaries,
     List<PositionIndex> positionIndexes) {
+  /** {@code blockStarts} has the first position of each block, and then the row count. */
+  record Layout(
+      long decodedByteCount,
+      int orderOrdinal,
+      int clusteringOrdinal,
+      int[] blockStarts,
+      ValueSet rowIdRanges) {
+    int getRowCount() {
+      return blockStarts[blockStarts.length - 1];
+    }
+
+    void write(ByteWriter output) {
+      output.writeVarLong(decodedByteCount);
+      output.writeVarLong(orderOrdinal);
+      output.writeVarLong(clusteringOrdinal);
+      output.writeVarLong(blockStarts.length - 1L);
+      Arrays.stream(blockStarts).skip(1).forEach(output::writeVarLong);
+      rowIdRanges.write(output);
+    }
+
+    static Layout read(ByteReader input) {
+      long decodedByteCount = input.readVarLong();
+      int orderOrdinal = input.readVarInt();
+      int clusteringOrdinal = input.readVarInt();
+      int[] blockStarts = new int[input.readLength() + 1];
+      Arrays.setAll(blockStarts, block -> block == 0 ? 0 : input.readVarInt());
+      return new Layout(
+          decodedByteCount, orderOrdinal, clusteringOrdinal, blockStarts, ValueSet.read(input));
+    }
+  }
+
+  private record LayoutEntry(Layout layout, boolean hasConsecutiveRowIds) {
+    void write(ByteWriter output) {
+      layout.write(output);
+      output.writeBoolean(hasConsecutiveRowIds);
+    }
+
+    static LayoutEntry read(ByteReader input) {
+      return new LayoutEntry(Layout.read(input), input.readBoolean());
+    }
+  }
+
   ColumnHeader getColumn(int storedOrdinal) {
     return switch (storedOrdinal) {
       case Segment.ROW_ID_ORDINAL -> columns[columns.length - 2];
@@ -35,69 +74,62 @@ record SegmentHeader(
     };
   }
 
-  void write(ByteWriter output) {
-    output.writeVarLong(decodedByteCount);
-    output.writeVarLong(orderOrdinal);
-    output.writeVarLong(clusteringOrdinal);
-    output.writeVarLong(blockStarts.length - 1L);
-    Arrays.stream(blockStarts).skip(1).forEach(output::writeVarLong);
-    rowIdRanges.write(output);
-    output.writeVarLong(columns.length);
-    Arrays.stream(columns).forEach(column -> column.write(output));
-    output.writeVarLong(inversions.size());
-    inversions.forEach(pair -> pair.write(output));
-    summaries.getFirst().writeHeader(output);
-    inversions.forEach(pair -> pair.writeCopyLocations(output));
-    // Empty sections at the end are omitted.
-    if (summaries.size() > 1 || !positionIndexes.isEmpty()) {
-      output.writeVarLong(summaries.size() - 1L);
+  /** Appends the header and the trailer. */
+  void write(SegmentFormat format, ByteWriter output) {
+    int offset = output.getSize();
+    if (format == SegmentFormat.SECTIONED) {
+      writeSections(output);
+    } else {
+      PositionalHeaders.writeHeader(this, output);
     }
-    for (KeySummary summary : summaries.subList(1, summaries.size())) {
-      output.writeVarLong(summary.subkeyOrdinal());
-      summary.writeHeader(output);
-    }
-    positionIndexes.forEach(index -> index.write(output));
+    int length = output.getSize() - offset;
+    output.writeInt(
+        SegmentFormat.computeHeaderChecksum(
+            format.getVersion(), output.getBuffer(), offset, length));
+    output.writeInt(length);
+    output.writeInt(format.getVersion());
+    output.writeInt(Segment.MAGIC);
   }
 
-  static SegmentHeader decode(byte[] bytes) {
-    ByteReader input = new ByteReader(bytes);
-    long decodedByteCount = input.readVarLong();
-    int orderOrdinal = input.readVarInt();
-    int clusteringOrdinal = input.readVarInt();
-    int[] blockStarts = new int[input.readLength() + 1];
-    Arrays.setAll(blockStarts, block -> block == 0 ? 0 : input.readVarInt());
-    ValueSet rowIdRanges = ValueSet.read(input);
-    ColumnHeader[] columns = new ColumnHeader[input.readLength()];
-    Arrays.setAll(columns, _ -> ColumnHeader.read(input));
-    // Each further section is optional. A header of format version 1 has none.
-    boolean hasEnded = input.getRemaining() == 0;
-    List<Inversions> inversions =
-        IntStream.range(0, hasEnded ? 0 : input.readLength())
-            .mapToObj(_ -> Inversions.read(input))
-            .toList();
-    List<KeySummary> summaries = new ArrayList<>(1);
-    summaries.add(hasEnded ? KeySummary.NONE : KeySummary.readHeader(input, RowLayout.NONE));
-    if (input.getRemaining() > 0) {
-      inversions.forEach(pair -> pair.readCopyLocations(input));
+  private void writeSections(ByteWriter output) {
+    HeaderSections.writeSection(
+        Kind.LAYOUT,
+        List.of(new LayoutEntry(layout, hasConsecutiveRowIds)),
+        LayoutEntry::write,
+        output);
+    HeaderSections.writeSection(Kind.COLUMNS, Arrays.asList(columns), ColumnHeader::write, output);
+    HeaderSections.writeSection(Kind.INVERSIONS, inversions, Inversions::writeEntry, output);
+    HeaderSections.writeSection(
+        Kind.KEY_SUMMARY,
+        summaries.subList(0, summaries.getFirst().runCount() == 0 ? 0 : 1),
+        KeySummary::writeHeader,
+        output);
+    HeaderSections.writeSection(
+        Kind.SUBKEY_SUMMARIES,
+        summaries.subList(1, summaries.size()),
+        KeySummary::writeSubkeyHeader,
+        output);
+    HeaderSections.writeSection(
+        Kind.POSITION_INDEXES, positionIndexes, PositionIndex::write, output);
+  }
+
+  static SegmentHeader decode(int formatVersion, byte[] bytes) {
+    if (formatVersion < SegmentFormat.SECTIONED.getVersion()) {
+      return PositionalHeaders.readHeader(formatVersion, new ByteReader(bytes));
     }
-    for (int remaining = input.getRemaining() == 0 ? 0 : input.readLength();
-        remaining > 0;
-        remaining--) {
-      summaries.add(KeySummary.readHeader(input, input.readVarInt()));
-    }
-    List<PositionIndex> positionIndexes = new ArrayList<>(0);
-    while (input.getRemaining() > 0) {
-      positionIndexes.add(PositionIndex.read(input));
-    }
+    HeaderSections sections = new HeaderSections(bytes);
+    LayoutEntry entry = sections.readEntries(Kind.LAYOUT, LayoutEntry::read).getFirst();
+    List<KeySummary> keySummaries =
+        sections.readEntries(
+            Kind.KEY_SUMMARY, input -> KeySummary.readHeader(input, RowLayout.NONE));
     return new SegmentHeader(
-        decodedByteCount,
-        orderOrdinal,
-        clusteringOrdinal,
-        blockStarts,
-        rowIdRanges,
-        columns,
-        inversions,
-        summaries,
-        positionIndexes);
+        entry.layout(),
+        entry.hasConsecutiveRowIds(),
+        sections.readEntries(Kind.COLUMNS, ColumnHeader::read).toArray(ColumnHeader[]::new),
+        sections.readEntries(Kind.INVERSIONS, Inversions::readEntry),
+        ImmutableLists.concatenate(
+            keySummaries.isEmpty() ? List.of(KeySummary.NONE) : keySummaries,
+            sections.readEntries(Kind.SUBKEY_SUMMARIES, KeySummary::readSubkeyHeader)),
+        sections.readEntries(Kind.POSITION_INDEXES, PositionIndex::read));
   }
 }

@@ -1,4 +1,5 @@
 package dev.convoy.storage.segment;
+import dev.convoy.types.vector.LongVector;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ImmutableLists;
@@ -51,15 +52,17 @@ public final class SegmentWriter {
    *
    * @param rows at least one row: the table's columns, the row ids and the commit versions
    * @param rowIdRanges a superset of the row ids, as a few ranges
-   * @param indexedTable the stored columns, or null to write no {@link PositionIndex}
+   * @param table the stored columns
    */
   public static void writeSegment(
       Batch rows,
       RowLayout layout,
       ValueSet rowIdRanges,
-      @Nullable TableDescriptor indexedTable,
+      TableDescriptor table,
+      SegmentFormat format,
       ByteWriter output) {
-    ColumnWriter writer = new ColumnWriter(layout, indexedTable != null, output);
+    boolean isIndexed = format != SegmentFormat.UNINDEXED;
+    ColumnWriter writer = new ColumnWriter(layout, isIndexed, output);
     List<ColumnHeader> columns = new ArrayList<>();
     SubkeySummaries subkeys = new SubkeySummaries(layout);
     int valueCount = rows.getColumnCount() - 2;
@@ -83,25 +86,38 @@ public final class SegmentWriter {
     List<KeySummary> summaries =
         ImmutableLists.concatenate(List.of(summary), subkeys.writeAll(values, summary, output));
     List<PositionIndex> indexes =
-        indexedTable == null
-            ? List.of()
-            : new PositionIndexWriter(layout, output)
-                .writeIndexes(indexedTable, rows, columns, distinctCounts);
-    int offset = output.getSize();
+        isIndexed
+            ? new PositionIndexWriter(layout, output)
+                .writeIndexes(table, rows, columns, distinctCounts)
+            : List.of();
     new SegmentHeader(
-            estimateDecodedBytes(rows),
-            layout.orderOrdinal(),
-            layout.clusteringOrdinal(),
-            IntStream.concat(IntStream.of(0), Arrays.stream(layout.blockEnds())).toArray(),
-            rowIdRanges,
+            describeLayout(layout, estimateDecodedBytes(rows), rowIdRanges),
+            isConsecutive((LongVector) rows.getVector(valueCount).flatten(), layout),
             columns.toArray(ColumnHeader[]::new),
             inversions,
             summaries,
             indexes)
-        .write(output);
-    output.writeInt(Chunk.finish(output, offset).length());
-    output.writeInt(
-        indexedTable == null ? Segment.UNINDEXED_FORMAT_VERSION : Segment.FORMAT_VERSION);
-    output.writeInt(Segment.MAGIC);
+        .write(format, output);
+  }
+
+  private static SegmentHeader.Layout describeLayout(
+      RowLayout layout, long decodedByteCount, ValueSet rowIdRanges) {
+    return new SegmentHeader.Layout(
+        decodedByteCount,
+        layout.orderOrdinal(),
+        layout.clusteringOrdinal(),
+        IntStream.concat(IntStream.of(0), Arrays.stream(layout.blockEnds())).toArray(),
+        rowIdRanges);
+  }
+
+  private static boolean isConsecutive(LongVector rowIds, RowLayout layout) {
+    long[] ids = rowIds.getValues();
+    int[] rows = layout.rows();
+    for (int position = 1; position < rows.length; position++) {
+      if (ids[rows[position]] != ids[rows[0]] + position) {
+        return false;
+      }
+    }
+    return true;
   }
 }

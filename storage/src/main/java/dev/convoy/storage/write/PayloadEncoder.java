@@ -1,4 +1,5 @@
 package dev.convoy.storage.write;
+import dev.convoy.storage.segment.SegmentFormat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.RowIds;
@@ -81,7 +82,7 @@ public final class PayloadEncoder {
     if (rows.getColumnCount() > columnCount) {
       assignSuccessors((LongVector) rows.getVector(columnCount).flatten(), rowIds);
     }
-    return writePayload(appendColumns(storedRows, rowIds), layout, storedTable);
+    return writePayload(appendColumns(storedRows, rowIds), layout, storedTable, SegmentFormat.SECTIONED);
   }
 
   private static void assignSuccessors(LongVector replacedIds, LongVector rowIds) {
@@ -104,7 +105,7 @@ public final class PayloadEncoder {
         writePayload(
             appendColumns(storedRows, rows.getVector(columnCount)),
             chooseLayout(storedTable, storedRows, isBulk),
-            storedTable);
+            storedTable, SegmentFormat.SECTIONED);
     markReinserted(payload);
     return payload;
   }
@@ -112,18 +113,21 @@ public final class PayloadEncoder {
   /** Encodes the rows of an index, whose last column holds their ids. */
   public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows, boolean isBulk) {
     checkDistinctKeys(storage, rows);
-    return writePayload(rows, chooseLayout(storage, rows, isBulk), storage);
+    return writePayload(rows, chooseLayout(storage, rows, isBulk), storage, SegmentFormat.SECTIONED);
   }
 
   /** Returns the non-empty {@code payload} of {@code storedTable} as a segment. */
   public static byte[] convertToSegment(TableDescriptor storedTable, byte[] payload) {
+    return convertToSegment(storedTable, payload, SegmentFormat.SECTIONED);
+  }
+
+  static byte[] convertToSegment(TableDescriptor storedTable, byte[] payload, SegmentFormat format) {
     if (isSegment(payload)) {
       return payload;
     }
     Batch rows = readRowList(payload, StoredTable.getTypesWithRowId(storedTable));
-    // Replicas write these bytes at every cluster version, and one block needs no position index.
     byte[] converted =
-        writePayload(rows, RowLayout.compute(storedTable, rows, RowLayout.NONE), null);
+        writePayload(rows, RowLayout.compute(storedTable, rows, RowLayout.NONE), storedTable, format);
     if (isReinserted(payload)) {
       markReinserted(converted);
     }
@@ -142,7 +146,7 @@ public final class PayloadEncoder {
 
   /** The last column of {@code rows} holds their ids. */
   private static byte[] writePayload(
-      Batch rows, @Nullable RowLayout layout, @Nullable TableDescriptor indexedTable) {
+      Batch rows, @Nullable RowLayout layout, TableDescriptor table, SegmentFormat format) {
     if (rows.getRowCount() == 0) {
       return new byte[0];
     }
@@ -155,7 +159,7 @@ public final class PayloadEncoder {
       versions.reset(rows.getRowCount());
       LongVector rowIds = (LongVector) rows.getVector(rows.getColumnCount() - 1).flatten();
       SegmentWriter.writeSegment(
-          appendColumns(rows, versions), layout, computeIdRanges(rowIds), indexedTable, output);
+          appendColumns(rows, versions), layout, computeIdRanges(rowIds), table, format, output);
     }
     output.writeByte(layout == null ? ROWS : SEGMENT);
     return output.toByteArray();

@@ -1,4 +1,5 @@
 package dev.convoy.storage.write;
+import dev.convoy.storage.segment.SegmentFormat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
@@ -251,7 +252,7 @@ final class PrepareExecution {
     }
     // The transaction may have added the columns itself. Until it commits, only its segments have
     // them.
-    CommandResult result = insertSegment(table, PayloadEncoder.convertToSegment(columns, payload));
+    CommandResult result = insertSegment(table, PayloadEncoder.convertToSegment(columns, payload, SegmentFormat.selectForRowList(state.clusterVersion)));
     if (result instanceof CommandResult.Accepted) {
       transaction.addWiderTable(prepare.writeNumber(), columns);
     }

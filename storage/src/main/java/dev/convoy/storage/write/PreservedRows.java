@@ -1,4 +1,5 @@
 package dev.convoy.storage.write;
+import dev.convoy.storage.segment.SegmentFormat;
 
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
@@ -136,7 +137,7 @@ public final class PreservedRows {
     byte[] payload = state.getOrCreateTransaction(prepare.transaction()).assemblePayload(prepare);
     if (payload != null && payload.length > 0) {
       TableDescriptor columns = StoredColumns.describe(prepare.table());
-      byte[] bytes = PayloadEncoder.convertToSegment(columns, payload);
+      byte[] bytes = PayloadEncoder.convertToSegment(columns, payload, SegmentFormat.selectForRowList(state.clusterVersion));
       addSegment(
           columns,
           state.files.create(bytes, bytes.length - 1),
