@@ -1,4 +1,5 @@
 package dev.convoy.cluster.shard;
+import dev.convoy.runtime.Limits;
 
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.storage.ShardCommand;
@@ -38,14 +39,15 @@ final class ReplicaWriteMemory {
     this.pool = pool;
   }
 
-  /** Measures {@code newStores}, and gives each an equal share of the limit for recent rows. */
+  /** Measures {@code newStores}, and gives each an equal share of the limit for recent rows, and as much for the versions of delete marks. */
   synchronized void updateUsage(List<ReplicaStore> newStores) {
     stores = newStores;
     stores.forEach(
-        store ->
-            store.setRecentByteLimit(
-                Math.min(
-                    ReplicaStore.MAX_RECENT_BYTES, pool.getRecentRowLimitBytes() / stores.size())));
+        store -> {
+          long shareBytes = pool.getRecentRowLimitBytes() / stores.size();
+          store.setRecentByteLimit(Math.min(ReplicaStore.MAX_RECENT_BYTES, shareBytes));
+          store.setMarkByteLimit(Limits.getLimit("markBytes", 1L, shareBytes));
+        });
     measureUsage();
   }
 

@@ -1,4 +1,8 @@
 package dev.convoy.storage.checkpoint;
+import dev.convoy.storage.table.MarkFile;
+import dev.convoy.storage.segment.Segment;
+import org.roaringbitmap.RoaringBitmap;
+import java.util.Optional;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.DurableFiles;
@@ -142,6 +146,11 @@ public final class Checkpoint implements AutoCloseable {
     return segmentId + SEGMENT_SUFFIX;
   }
 
+  /** Like the manifest, this file differs between replicas. */
+  static String getMarkFileName(long segmentId) {
+    return segmentId + ".marks" + SEGMENT_SUFFIX;
+  }
+
   public static boolean isSegmentFile(String name) {
     return name.endsWith(SEGMENT_SUFFIX);
   }
@@ -164,14 +173,12 @@ public final class Checkpoint implements AutoCloseable {
         manifest.writeEntry(new ManifestEntry.Damage());
       }
       for (StoredSegment stored : table.segments().listSegments()) {
-        File file = new File(getSegmentFileName(stored.id()), stored.checksum());
-        if (Files.notExists(stored.segment().getPath())) {
-          // The replica restarts, and links the file of its snapshot or writes it from its log.
-          throw new SyncFailedException(stored.segment().getPath() + " is missing");
-        }
-        stored.segment().sync(path -> hasChecksum(path, file.checksum()));
-        Files.createLink(directory.resolve(file.name()), stored.segment().getPath());
-        files.add(file);
+        files.add(
+            linkFile(
+                stored.segment(),
+                new File(getSegmentFileName(stored.id()), stored.checksum()),
+                directory));
+        writeMarkFile(stored.id(), stored.marks().getFile(), directory, manifest).ifPresent(files::add);
         manifest.writeEntry(
             encodeSegment(stored.id(), stored.checksum(), stored.stamp(), stored.marks()));
       }
@@ -179,6 +186,7 @@ public final class Checkpoint implements AutoCloseable {
         File file = new File(getSegmentFileName(kept.id()), kept.checksum());
         Files.createLink(directory.resolve(file.name()), kept.path());
         files.add(file);
+        writeMarkFile(kept.id(), kept.marks().getFile(), directory, manifest).ifPresent(files::add);
         manifest.writeEntry(encodeSegment(kept.id(), kept.checksum(), kept.stamp(), kept.marks()));
       }
       for (int start = 0; start < table.deleteStamps().size(); ) {
@@ -198,6 +206,38 @@ public final class Checkpoint implements AutoCloseable {
     files.addAll(manifest.finishParts());
     DurableFiles.syncPath(directory);
     return files;
+  }
+
+  private static File linkFile(Segment segment, File file, Path directory) throws IOException {
+    if (Files.notExists(segment.getPath())) {
+      // The replica restarts, and links the file of its snapshot or writes it from its log.
+      throw new SyncFailedException(segment.getPath() + " is missing");
+    }
+    segment.sync(path -> hasChecksum(path, file.checksum()));
+    Files.createLink(directory.resolve(file.name()), segment.getPath());
+    return file;
+  }
+
+  private static Optional<File> writeMarkFile(
+      long segmentId, @Nullable MarkFile marks, Path directory, ManifestFiles manifest)
+      throws IOException {
+    if (marks == null) {
+      return Optional.empty();
+    }
+    MarkFile.Versions versions = marks.versions();
+    manifest.writeEntry(
+        new ManifestEntry.SpilledMarks(
+            segmentId,
+            versions == null ? null : versions.checksum(),
+            encodePositions(marks.positions()),
+            marks.quantiles()));
+    return versions == null
+        ? Optional.empty()
+        : Optional.of(
+            linkFile(
+                versions.segment(),
+                new File(getMarkFileName(segmentId), versions.checksum()),
+                directory));
   }
 
   private long getReference(@Nullable WriteStamp stamp) {
@@ -223,9 +263,13 @@ public final class Checkpoint implements AutoCloseable {
   }
 
   private ManifestEntry.MarkLayer encodeLayer(DeleteMarks.Layer layer) {
-    byte[] bytes = new byte[layer.positions().serializedSizeInBytes()];
-    layer.positions().serialize(ByteBuffer.wrap(bytes));
-    return new ManifestEntry.MarkLayer(getReference(layer.stamp()), bytes);
+    return new ManifestEntry.MarkLayer(getReference(layer.stamp()), encodePositions(layer.positions()));
+  }
+
+  private static byte[] encodePositions(RoaringBitmap positions) {
+    byte[] bytes = new byte[positions.serializedSizeInBytes()];
+    positions.serialize(ByteBuffer.wrap(bytes));
+    return bytes;
   }
 
   /** Encodes some rows from {@code start} on, without the initial values of their last columns. */

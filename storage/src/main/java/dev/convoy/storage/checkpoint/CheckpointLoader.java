@@ -46,6 +46,7 @@ public final class CheckpointLoader {
 
   private final Path directory;
   private final ReplicaState state;
+  private final MarkLoader marks;
   private final List<WriteStamp> pendingStamps = new ArrayList<>();
   private final Map<StoredTable, List<UnopenedSegment>> segmentsByTable = new LinkedHashMap<>();
   private @Nullable StoredTable currentTable;
@@ -53,7 +54,9 @@ public final class CheckpointLoader {
 
   private record UnopenedSegment(long id, String checksum, WriteStamp stamp, DeleteMarks marks) {}
 
-  public CheckpointLoader(Path directory, ReplicaState state) {
+  /** Beyond {@code markLimitBytes} of heap, the versions of delete marks move to disk at once. */
+  public CheckpointLoader(Path directory, ReplicaState state, long markLimitBytes) {
+    marks = new MarkLoader(directory, state, markLimitBytes);
     this.directory = directory;
     this.state = state;
   }
@@ -71,6 +74,8 @@ public final class CheckpointLoader {
                   table, segments, segments.size() > SEGMENTS_PER_TASK ? executor : Runnable::run));
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
+    } finally {
+      marks.deleteUnusedFiles();
     }
   }
 
@@ -135,11 +140,12 @@ public final class CheckpointLoader {
         state.tables.put(descriptor.tableId(), currentTable);
         segmentsByTable.put(currentTable, new ArrayList<>());
       }
+      case ManifestEntry.SpilledMarks spilled -> marks.linkFile(spilled);
       case ManifestEntry.SegmentFile file ->
           requireNonNull(segmentsByTable.get(currentTable))
               .add(
                   new UnopenedSegment(
-                      file.id(), file.checksum(), getStamp(file.stamp()), decodeMarks(file)));
+                      file.id(), file.checksum(), getStamp(file.stamp()), marks.loadMarks(file, this::getStamp)));
       case ManifestEntry.Rows rows -> loadRows(requireNonNull(currentTable), rows);
       case ManifestEntry.Sketches sketches ->
           requireNonNull(currentTable)
@@ -157,25 +163,6 @@ public final class CheckpointLoader {
       lastDecidedStamp = WriteStamp.ofOutcome(reference);
     }
     return lastDecidedStamp;
-  }
-
-  private DeleteMarks decodeMarks(ManifestEntry.SegmentFile file) {
-    return DeleteMarks.of(
-        IntStream.range(0, file.markPositions().length)
-            .mapToObj(
-                i -> new DeleteMarks.Mark(file.markPositions()[i], getStamp(file.markStamps()[i])))
-            .toList(),
-        file.markLayers().stream().map(this::decodeLayer).toList());
-  }
-
-  private DeleteMarks.Layer decodeLayer(ManifestEntry.MarkLayer layer) {
-    RoaringBitmap positions = new RoaringBitmap();
-    try {
-      positions.deserialize(ByteBuffer.wrap(layer.positions()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return new DeleteMarks.Layer(getStamp(layer.stamp()), positions);
   }
 
   private void loadRows(StoredTable table, ManifestEntry.Rows entry) {

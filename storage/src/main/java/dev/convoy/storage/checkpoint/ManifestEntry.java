@@ -97,6 +97,16 @@ public sealed interface ManifestEntry {
       List<MarkLayer> markLayers)
       implements ManifestEntry {}
 
+  /**
+   * Further marks of the next {@link SegmentFile}. See {@link dev.convoy.storage.table.MarkFile}.
+   *
+   * @param checksum null if the file is lost
+   * @param positions as in a {@link MarkLayer}
+   */
+  @Tag("SpilledMarks")
+  record SpilledMarks(long segmentId, @Nullable String checksum, byte[] positions, long[] quantiles)
+      implements ManifestEntry {}
+
   /** {@code positions} has the portable format of Roaring bitmaps. */
   @Tag("MarkLayer")
   record MarkLayer(long stamp, byte[] positions) {}

@@ -223,7 +223,7 @@ public final class Compaction implements AutoCloseable {
               + inputs.stream()
                   .mapToInt(
                       input ->
-                          input.segment().getRowCount() - input.countDeletesThrough(job.horizon()))
+                          input.segment().getRowCount() - input.estimateDeletesThrough(job.horizon()))
                   .sum());
     }
   }
@@ -290,9 +290,12 @@ format,
 
   /**
    * Replaces the inputs by the outputs, which take over their delete marks, including those added
-   * since.
+   * since. If it cannot read them, it changes nothing.
    */
   public void install() {
+    Map<Long, StoredSegment> currentById =
+        findInputs().stream().collect(Collectors.toMap(StoredSegment::id, input -> input));
+    inputs.replaceAll(input -> requireNonNull(currentById.get(input.id())));
     RecentRows recent = table.getRecentRows();
     List<StoredSegment> added = new ArrayList<>();
     if (!outputs.isEmpty()) {
@@ -327,11 +330,9 @@ format,
     for (int i = 0; i < recentRows.length; i++) {
       stampsByRow[i] = recent.findDeleteStamp(recentRows[i]);
     }
-    Map<Long, DeleteMarks> currentMarks =
-        findInputs().stream().collect(Collectors.toMap(StoredSegment::id, StoredSegment::marks));
     for (int input = 0; input < inputs.size(); input++) {
       int[] inputRows = rowsByPosition.get(input);
-      requireNonNull(currentMarks.get(inputs.get(input).id()))
+      inputs.get(input).marks()
           .forEachMark(
               (stamp, position) -> {
                 if (inputRows[position] != DROPPED) {

@@ -95,7 +95,7 @@ public final class CompactionPlanner {
             .toList();
     candidates =
         committed.stream()
-            .filter(stored -> !stored.segment().isCorrupt())
+            .filter(stored -> !stored.isCorrupt())
             .map(this::createCandidate)
             .toList();
     partitioning = new Partitioning(table.getDescriptor(), candidates);
@@ -353,7 +353,7 @@ public final class CompactionPlanner {
         fill,
         Math.floorDiv(segment.getOrderMinimum(), unit),
         Math.floorDiv(segment.getOrderMaximum(), unit),
-        stored.countDeletesThrough(state.horizon));
+        stored.estimateDeletesThrough(state.horizon));
   }
 
   /**

@@ -40,6 +40,7 @@ final class CompactionRunner {
   private final DiskSpace diskSpace;
   private final Executor compactionExecutor;
   private final Consumer<SqlException> corruptionListener;
+  private final MarkSpiller spiller;
   // By identity: a restored checkpoint can hold an equal job for other table objects.
   private final Set<CompactionJob> runningJobs = Sets.newIdentityHashSet();
   // The tasks that the executor has not started.
@@ -51,7 +52,9 @@ final class CompactionRunner {
       SegmentFiles files,
       DiskSpace diskSpace,
       Executor compactionExecutor,
-      Consumer<SqlException> corruptionListener) {
+      Consumer<SqlException> corruptionListener,
+      MarkSpiller spiller) {
+    this.spiller = spiller;
     this.commandLock = commandLock;
     this.currentState = currentState;
     this.files = files;
@@ -205,27 +208,28 @@ final class CompactionRunner {
       }
       boolean isMerged;
       try {
-        isMerged = tryMerge(compaction);
-
+        isMerged = tryRunStep(compaction::merge);
       } finally {
         diskSpace.finishMerge(outputBytes);
       }
       synchronized (commandLock) {
         if (currentState.get().compactionJobs.stream().anyMatch(queued -> queued == job)) {
           if (isMerged) {
-            compaction.install();
+            var _ = tryRunStep(compaction::install);
           }
           currentState.get().compactionJobs.remove(job);
         }
       }
     }
+    // The outputs have their marks on the heap.
+    spiller.checkUsage();
     return true;
   }
 
   /** Returns false if an input is corrupt for good. Its job would block all later ones. */
-  private boolean tryMerge(Compaction compaction) {
+  private boolean tryRunStep(Runnable step) {
     try {
-      compaction.merge();
+      step.run();
       return true;
     } catch (SqlException e) {
       if (!files.isPermanentCorruption(e)) {

@@ -55,6 +55,7 @@ public final class ReplicaStore implements AutoCloseable {
   private final DiskSpace diskSpace;
   private final CompactionPolicy policy;
   private final CompactionRunner runner;
+  private final MarkSpiller spiller;
   // Held by whatever changes the state or needs all of it.
   private final Object commandLock = new Object();
   private final WriteThrottle throttle = new WriteThrottle();
@@ -80,9 +81,10 @@ public final class ReplicaStore implements AutoCloseable {
     this.files = new SegmentFiles(directory, corruptionListener, hasPeers);
     state = new ReplicaState(files);
     policy = new CompactionPolicy(commandLock, () -> state, diskSpace);
+    spiller = new MarkSpiller(commandLock, () -> state, files, compactionExecutor);
     runner =
         new CompactionRunner(
-            commandLock, () -> state, files, diskSpace, compactionExecutor, corruptionListener);
+            commandLock, () -> state, files, diskSpace, compactionExecutor, corruptionListener, spiller);
   }
 
   /**
@@ -98,6 +100,8 @@ public final class ReplicaStore implements AutoCloseable {
       runner.startLoggedCompaction(recentByteLimit);
     } else if (command instanceof ShardCommand.Resolve) {
       runner.scheduleCompaction();
+    } else if (command instanceof ShardCommand.Prepare prepare) {
+      spiller.recordMarks(prepare.deletedRowIds().length);
     }
     return result;
   }
@@ -222,6 +226,11 @@ public final class ReplicaStore implements AutoCloseable {
     recentByteLimit = byteCount;
   }
 
+  /** Sets the heap beyond which the versions of committed delete marks move to disk. */
+  public void setMarkByteLimit(long byteCount) {
+    spiller.setLimitBytes(byteCount);
+  }
+
   /** Sets whether the disk of another member of the shard is nearly full. */
   public void setFullPeer(boolean isPresent) {
     hasFullPeer = isPresent;
@@ -229,8 +238,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Returns the heap that recent rows and delete marks take. */
   public long estimateWriteHeapBytes() {
-    return state.getRecentBytes()
-        + sumOverTables(table -> table.getSegmentIndex().getTotals().markBytes());
+    return state.getRecentBytes() + state.getMarkBytes();
   }
 
   /** Returns the heap that unresolved writes take besides their rows, marks and chunks. */
@@ -356,9 +364,10 @@ public final class ReplicaStore implements AutoCloseable {
     return throttle.computeDelay(entryBytes);
   }
 
-  /** See {@link CompactionRunner#scheduleCompaction}. */
+  /** See {@link CompactionRunner#scheduleCompaction}. It also starts the work on delete marks. */
   public void scheduleCompaction() {
     runner.scheduleCompaction();
+    spiller.scheduleRoundIfDue();
   }
 
   /** Returns whether a table lacks a committed write. Takes no lock. */
@@ -388,7 +397,7 @@ public final class ReplicaStore implements AutoCloseable {
     ReplicaState restored = new ReplicaState(files);
     ReplicaState discarded = restored;
     try {
-      new CheckpointLoader(checkpointDirectory, restored).loadState(new ManifestConverter());
+      new CheckpointLoader(checkpointDirectory, restored, spiller.getLimitBytes()).loadState(new ManifestConverter());
       synchronized (commandLock) {
         if (!isClosed) {
           discarded = state;
@@ -398,6 +407,7 @@ public final class ReplicaStore implements AutoCloseable {
     } finally {
       discarded.discard();
     }
+    spiller.registerRestoredFiles();
     runner.scheduleCompaction();
   }
 

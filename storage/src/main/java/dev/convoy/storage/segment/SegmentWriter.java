@@ -1,4 +1,5 @@
 package dev.convoy.storage.segment;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.LongVector;
 
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -98,6 +99,41 @@ public final class SegmentWriter {
             summaries,
             indexes)
         .write(format, output);
+  }
+
+  /**
+   * Appends a segment to the empty {@code output} that has no table column, row ids of 0, and the
+   * non-empty {@code versions} in their order. All blocks but the last are full.
+   */
+  public static void writeVersions(LongVector versions, ByteWriter output) {
+    int rowCount = versions.getRowCount();
+    RowLayout layout =
+        new RowLayout(
+            IntStream.range(0, rowCount).toArray(),
+            IntStream.rangeClosed(1, Math.ceilDiv(rowCount, Batch.MAX_ROW_COUNT))
+                .map(blockCount -> Math.min(rowCount, blockCount * Batch.MAX_ROW_COUNT))
+                .toArray(),
+            RowLayout.NONE,
+            RowLayout.NONE,
+            false);
+    LongVector rowIds = new LongVector(SqlType.BIGINT);
+    rowIds.reset(rowCount);
+    ColumnWriter writer = new ColumnWriter(layout, true, output);
+    ColumnHeader[] columns = {
+      writer.writeColumn(rowIds, ColumnWriter.Role.ROW_ID),
+      writer.writeColumn(versions, ColumnWriter.Role.VERSION)
+    };
+    new SegmentHeader(
+            describeLayout(
+                layout,
+                estimateDecodedBytes(new Batch(rowCount, rowIds, versions)),
+                ValueSet.ofRange(0, 0)),
+            false,
+            columns,
+            List.of(),
+            List.of(KeySummary.NONE),
+            List.of())
+        .write(SegmentFormat.SECTIONED, output);
   }
 
   private static SegmentHeader.Layout describeLayout(

@@ -11,6 +11,7 @@ public record DeleteFilter(
     long afterVersion, long throughVersion, Predicate<WriteStamp> includesPending)
     implements Predicate<WriteStamp> {
   public static final DeleteFilter NOT_ABORTED = selectThrough(WriteStamp.PENDING, _ -> true);
+  public static final DeleteFilter COMMITTED = selectThrough(WriteStamp.PENDING);
 
   public static DeleteFilter selectThrough(long version) {
     return selectThrough(version, _ -> false);

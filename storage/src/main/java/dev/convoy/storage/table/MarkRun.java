@@ -1,4 +1,5 @@
 package dev.convoy.storage.table;
+import org.roaringbitmap.RoaringBitmap;
 
 import com.google.common.primitives.Ints;
 import dev.convoy.storage.Outcome;
@@ -109,6 +110,21 @@ final class MarkRun {
     return merged.buildRun();
   }
 
+  MarkRun removeMarks(RoaringBitmap removedPositions) {
+    Builder remaining = new Builder(size);
+    for (int i = 0; i < size; i++) {
+      if (!removedPositions.contains(positions[i])) {
+        remaining.copyMark(this, i);
+      }
+    }
+    return remaining.buildRun();
+  }
+
+  /** Returns 0 if the run is empty. */
+  int getLastPosition() {
+    return size == 0 ? 0 : positions[size - 1];
+  }
+
   int getSize() {
     return size;
   }
@@ -129,7 +145,7 @@ final class MarkRun {
 
   long estimateHeapBytes() {
     return OVERHEAD_BYTES
-        + (long) (Integer.BYTES + Long.BYTES) * positions.length
+        + (long) DeleteMarks.LISTED_MARK_BYTES * positions.length
         + (long) Integer.BYTES * pendingStamps.size();
   }
 

@@ -158,11 +158,16 @@ public final class SegmentFiles {
 
   /** Deletes {@code segments}, which no table lists any more, once all current pins are closed. */
   void retire(List<StoredSegment> segments) {
+    retireFiles(segments.stream().flatMap(StoredSegment::streamFiles).toList());
+  }
+
+  /** As {@link #retire}, for single files. */
+  void retireFiles(List<Segment> segments) {
     if (segments.isEmpty()) {
       return;
     }
     synchronized (this) {
-      retired.put(generation++, segments.stream().map(StoredSegment::segment).toList());
+      retired.put(generation++, segments);
     }
     deleteUnpinned();
   }

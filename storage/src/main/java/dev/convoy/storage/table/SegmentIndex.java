@@ -203,10 +203,22 @@ public final class SegmentIndex {
   }
 
   /** Returns the segments that have delete marks. */
-  List<StoredSegment> findMarked() {
+  public List<StoredSegment> findMarked() {
     return findSegments(node -> node.totals.markBytes() > 0).stream()
         .filter(stored -> !stored.marks().isEmpty())
         .toList();
+  }
+
+  /** Returns the segment of {@code earlier} with its current delete marks, or null. */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable StoredSegment findCurrent(StoredSegment earlier) {
+    if (!children.isEmpty()) {
+      return children.get(findChildIndex(earlier)).findCurrent(earlier);
+    }
+    int index = Collections.binarySearch(members, earlier, ORDER);
+    return index >= 0 && members.get(index).segment() == earlier.segment()
+        ? members.get(index)
+        : null;
   }
 
   /** Adds {@code stored}, or replaces the segment that has its id. */
@@ -281,11 +293,16 @@ public final class SegmentIndex {
     return createLeaves(changed);
   }
 
-  private List<SegmentIndex> changeChild(StoredSegment stored, boolean isRemoval) {
+  private int findChildIndex(StoredSegment stored) {
     int index = children.size() - 1;
     while (index > 0 && ORDER.compare(children.get(index).getFirstSegment(), stored) > 0) {
       index--;
     }
+    return index;
+  }
+
+  private List<SegmentIndex> changeChild(StoredSegment stored, boolean isRemoval) {
+    int index = findChildIndex(stored);
     List<SegmentIndex> changed = new ArrayList<>(children);
     changed.addAll(index, changed.remove(index).change(stored, isRemoval));
     return createParents(changed);

@@ -1,4 +1,5 @@
 package dev.convoy.storage.table;
+import java.util.stream.Stream;
 
 import dev.convoy.storage.segment.Segment;
 
@@ -22,19 +23,36 @@ public record StoredSegment(
     return stamp.getVersion() == WriteStamp.MERGED.getVersion();
   }
 
-  public int countDeletesThrough(long version) {
-    return marks.countMarks(DeleteFilter.selectThrough(version));
+  /** See {@link DeleteMarks#estimateMarksThrough}. */
+  public int estimateDeletesThrough(long version) {
+    return marks.estimateMarksThrough(version);
+  }
+
+  /** Returns whether a read of the segment or of its {@link MarkFile} has failed its check. */
+  public boolean isCorrupt() {
+    MarkFile file = marks.getFile();
+    return segment.isCorrupt() || (file != null && file.isCorrupt());
+  }
+
+  /** See {@link DeleteMarks#estimateSpillableBytes}. */
+  public long estimateSpillableBytes(DeleteFilter filter) {
+    return marks.estimateSpillableBytes(filter, segment.getRowCount());
+  }
+
+  /** Returns the segment, and that of its {@link MarkFile}. */
+  Stream<Segment> streamFiles() {
+    return Stream.concat(Stream.of(segment), marks.findFileSegment().stream());
   }
 
   /** Returns whether the deletes of all rows have committed through {@code version}. */
   public boolean isDeletedThrough(long version) {
-    return countDeletesThrough(version) == segment.getRowCount();
+    return estimateDeletesThrough(version) == segment.getRowCount();
   }
 
   /** Returns the file's size without the share of the rows deleted through {@code version}. */
   public long estimateSurvivingBytes(long version) {
     long rowCount = segment.getRowCount();
-    long survivorCount = rowCount - countDeletesThrough(version);
+    long survivorCount = rowCount - estimateDeletesThrough(version);
     return Math.ceilDiv(segment.getByteCount() * survivorCount, rowCount);
   }
 

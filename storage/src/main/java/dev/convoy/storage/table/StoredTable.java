@@ -1,4 +1,6 @@
 package dev.convoy.storage.table;
+import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
@@ -133,6 +135,7 @@ public final class StoredTable {
     for (UnreadableSegment segment : getUnreadableSegments()) {
       if (isRemoved.test(segment) && unreadableSegments.remove(segment)) {
         SegmentFiles.deleteFile(segment.path());
+        files.retireFiles(segment.marks().findFileSegment().stream().toList());
       }
     }
   }
@@ -268,7 +271,10 @@ public final class StoredTable {
     }
   }
 
-  /** Atomically removes and adds segments, and replaces the recent rows. */
+  /**
+   * Atomically removes and adds segments, and replaces the recent rows. {@code removed} must have
+   * their current marks, whose files it retires.
+   */
   public void replaceContents(
       List<StoredSegment> removed, List<StoredSegment> added, RecentRows newRecentRows) {
     SegmentIndex newSegments = getSegmentIndex();
@@ -332,6 +338,26 @@ public final class StoredTable {
           rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp, horizon)));
     }
     replaceMarks(locations.recentRows(), stamp, marked);
+  }
+
+  /**
+   * Changes the representation of the current marks of {@code stored}, and retires a file that they
+   * no longer use. Returns the result, or null if the table no longer has the segment.
+   */
+  public @Nullable StoredSegment updateMarks(StoredSegment stored, UnaryOperator<DeleteMarks> update) {
+    StoredSegment current = getSegmentIndex().findCurrent(stored);
+    if (current == null) {
+      return null;
+    }
+    StoredSegment updated = current.withMarks(update.apply(current.marks()));
+    synchronized (this) {
+      segments = segments.replaceMarks(List.of(updated));
+    }
+    Optional<Segment> oldFile = current.marks().findFileSegment();
+    if (!oldFile.equals(updated.marks().findFileSegment())) {
+      files.retireFiles(oldFile.stream().toList());
+    }
+    return updated;
   }
 
   /** Marks {@code deletedRecentRows}, and adopts the marks of the segments in {@code marked}. */

@@ -84,13 +84,20 @@ public final class ReplicaState {
   }
 
   /** Returns the version through which no snapshot or unfinished job tells deletes apart. */
-  long getMarkHorizon() {
+  public long getMarkHorizon() {
     return compactionJobs.isEmpty() ? horizon : compactionJobs.getFirst().horizon();
   }
 
   /** Returns the heap that the recent rows of all tables take. */
   public long getRecentBytes() {
     return tables.values().stream().mapToLong(StoredTable::getRecentBytes).sum();
+  }
+
+  /** Returns the heap that the delete marks of all tables take. */
+  public long getMarkBytes() {
+    return tables.values().stream()
+        .mapToLong(table -> table.getSegmentIndex().getTotals().markBytes())
+        .sum();
   }
 
   public CommandResult apply(ShardCommand command) {
