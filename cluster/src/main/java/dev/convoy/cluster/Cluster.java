@@ -114,6 +114,9 @@ public interface Cluster extends AutoCloseable {
    */
   void handOverLeadership();
 
+  /** Returns the horizon according to the last heartbeat, without blocking. */
+  HorizonStatus describeHorizon();
+
   /** Returns the zones according to the last heartbeat, without blocking. */
   List<ClusterStatus.ZoneStatus> describeKnownZones();
 

@@ -3,6 +3,7 @@ package dev.convoy.cluster;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,12 @@ public interface Snapshot extends AutoCloseable {
 
   /** Returns the typed maps behind {@link #getCatalog}. */
   CatalogContents getContents();
+
+  /**
+   * Tells {@code listener} if this snapshot is {@linkplain Transaction#setProcessId ended} before
+   * it is closed. It must not block, and should cancel the scans, which keep files.
+   */
+  void addEndListener(Consumer<SqlException> listener);
 
   @Override
   void close();

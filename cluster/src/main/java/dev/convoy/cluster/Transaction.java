@@ -261,6 +261,12 @@ public interface Transaction extends AutoCloseable {
    */
   OptionalLong commit();
 
+  /**
+   * Names the session of this transaction. Its snapshots may then be ended with 72000, once they
+   * fill the disk or the heap of a node.
+   */
+  void setProcessId(int processId);
+
   /** Lets this transaction grow the catalog past its usual limit, as an older backup may need. */
   void raiseCatalogLimit();
 

@@ -16,6 +16,7 @@ public final class MemoryPool {
   private static final int MAX_WRITE_PERCENTAGE = 30;
   private static final int MIN_BUFFER_PERCENTAGE = 1;
   private static final int MAX_BUFFER_PERCENTAGE = 25;
+  private static final int RETENTION_PERCENTAGE = 12;
   private static final int RECENT_ROW_PERCENTAGE = 3;
   private static final int MIN_REPLICA_WRITE_PERCENTAGE = 4;
   private static final int MAX_REPLICA_WRITE_PERCENTAGE = 25;
@@ -84,6 +85,11 @@ public final class MemoryPool {
   /** Returns the size past which the committed recent rows of all replicas are flushed. */
   public long getRecentRowLimitBytes() {
     return toBytes(RECENT_ROW_PERCENTAGE);
+  }
+
+  /** Returns the heap that replicas may keep for old snapshots before the oldest is ended. */
+  public long getRetentionLimitBytes() {
+    return toBytes(RETENTION_PERCENTAGE);
   }
 
   /** Returns the limit on recent rows and delete marks. Write buffers shrink in their favor. */

@@ -11,5 +11,8 @@
  *
  * <p>Whether a command is accepted depends only on the commands before it. Compaction runs in the
  * background and changes only the layout; it yields the same files on every replica.
+ *
+ * <p>Where a delete mark is kept, on the heap or in a mark file, is each replica's own choice, and
+ * must affect no result and no segment.
  */
 package dev.convoy.storage;

@@ -151,7 +151,7 @@ class ChangeStreamTest {
 
   private List<Checkpoint.File> listSegmentFiles(TestShard shard, String name) throws IOException {
     return shard.writeCheckpoint(directory.resolve(name)).stream()
-        .filter(file -> file.name().endsWith(".segment"))
+        .filter(file -> file.name().matches("\\d+\\.segment"))
         .toList();
   }
 }

@@ -192,11 +192,12 @@ class OldSnapshotTest {
       shard.store.restoreCheckpoint(directory.resolve("later"));
       assertReadable(shard, 1, shard.version);
 
-      long storedBytes = shard.store.measureTableBytes().get(TABLE.tableId());
       shard.setHorizon(shard.version);
       shard.store.scheduleCompaction();
       shard.compactFully();
-      assertThat(shard.store.getStoredBytes()).isLessThan(storedBytes);
+      assertThat(shard.writeCheckpoint(directory.resolve("last")))
+          .extracting(Checkpoint.File::name)
+          .containsExactly("2.segment", "manifest");
       assertReadable(shard, shard.version);
     }
   }

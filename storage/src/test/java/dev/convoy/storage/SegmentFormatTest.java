@@ -1,5 +1,4 @@
 package dev.convoy.storage;
-import dev.convoy.types.io.ByteWriter;
 
 import static dev.convoy.storage.TestShard.assertSameRows;
 import static dev.convoy.storage.TestShard.createRow;
@@ -14,10 +13,10 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.checkpoint.Checkpoint;
 import dev.convoy.storage.scan.ExportedSegment;
 import dev.convoy.storage.segment.Chunk;
-import dev.convoy.storage.write.RestoredPayload;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.VectorHasher;
 import java.io.IOException;
@@ -65,7 +64,7 @@ class SegmentFormatTest {
 
   /** The checksums are those of the files that release 0.3.1 writes. */
   @ParameterizedTest
-  @CsvSource({"3, 2, SUM3", "5, 3, SUM5"})
+  @CsvSource({"3, 2, de737159b6cd59e", "5, 3, 1c7543c99cc11e1c"})
   void keepsBytesOfEarlierJobsAndConvertsTheirOutputs(
       int clusterVersion, int expectedFormatVersion, String expectedChecksum) throws IOException {
     try (TestShard shard = new TestShard(directory.resolve("live"))) {

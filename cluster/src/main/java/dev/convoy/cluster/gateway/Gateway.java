@@ -203,7 +203,8 @@ public final class Gateway {
             epoch ->
                 metadata
                     .sendHeartbeat(
-                        lease.createHeartbeat(epoch, health, metadataReader.getOldestVersion()))
+                        lease.createHeartbeat(
+                            epoch, health, metadataReader.describeOldestSnapshot()))
                     .thenAccept(reply -> handleHeartbeatReply(epoch, reply)));
   }
 
@@ -213,11 +214,13 @@ public final class Gateway {
     metrics.put("convoy_aborts_total", abortCount.sum());
     metrics.put("convoy_open_write_transactions", (long) lease.getActiveTransactionCount());
     metrics.put("convoy_open_snapshots", (long) metadataReader.getPinCount());
+    metrics.put("convoy_ended_snapshots_total", metadataReader.getEndedCount());
   }
 
   private void handleHeartbeatReply(long epoch, Heartbeat.Reply reply) {
     topology.offer(reply.topology());
     metadataReader.observeVersion(reply.version());
+    metadataReader.endSnapshots(reply.horizon().obstructingVersion());
     heartbeatListeners.forEach(listener -> listener.accept(reply));
     if (reply.hasEpochEnded()) {
       lease.replaceEpoch(epoch);

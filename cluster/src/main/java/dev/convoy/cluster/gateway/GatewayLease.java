@@ -146,7 +146,8 @@ final class GatewayLease {
     return nextId.getAndAdd(count);
   }
 
-  synchronized Heartbeat createHeartbeat(long currentEpoch, NodeHealth health, long oldestVersion) {
+  synchronized Heartbeat createHeartbeat(
+      long currentEpoch, NodeHealth health, Heartbeat.OldestSnapshot oldestSnapshot) {
     for (TransactionId transaction : List.copyOf(undecidedTransactions)) {
       if (transaction.epoch() < currentEpoch) {
         undecidedTransactions.remove(transaction);
@@ -156,7 +157,7 @@ final class GatewayLease {
     return new Heartbeat(
         currentEpoch,
         health,
-        oldestVersion,
+        oldestSnapshot,
         nextSequence,
         Set.copyOf(activeTransactions.keySet()),
         topology.getTopology().version());

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -212,6 +213,11 @@ final class GatewaySnapshot implements Snapshot {
   @Override
   public CatalogContents getContents() {
     return catalog.schema();
+  }
+
+  @Override
+  public void addEndListener(Consumer<SqlException> listener) {
+    pinned.pin().addEndListener(listener);
   }
 
   @Override

@@ -111,7 +111,7 @@ final class GatewayTransaction implements Transaction {
   /** The caller keeps an earlier snapshot open, whose pin covers this one. */
   private MetadataReader.PinnedMetadata startStatementInLastSnapshot() {
     context.advanceStatementNumber();
-    return gateway.getMetadataReader().pin(context.getMetadata());
+    return gateway.getMetadataReader().pin(context.getMetadata(), context.getSnapshotOwner());
   }
 
   /** Returns {@code failure}, unless it is a conflict that the loss of a table lock explains. */
@@ -314,6 +314,11 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public void setProcessId(int processId) {
+    context.getSnapshotOwner().setProcessId(processId);
+  }
+
+  @Override
   public void raiseCatalogLimit() {
     schema.raiseCatalogLimit();
   }
@@ -431,6 +436,7 @@ final class GatewayTransaction implements Transaction {
         return OptionalLong.empty();
       }
       context.requireNoAcceptedLoss();
+      context.getSnapshotOwner().requireNotEnded();
       reads.checkRemovals();
       recordExclusiveWrites();
       return OptionalLong.of(commit.commit());

@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
@@ -23,6 +24,7 @@ import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,15 +89,20 @@ public record RetainedSnapshots(Gateway gateway) {
     putSnapshot(snapshotId, null);
   }
 
-  /** Returns the retained state, which the caller closes. Throws 72000 if there is none. */
-  public Snapshot acquireSnapshot(int snapshotId) {
+  /**
+   * Returns the retained state for the session {@code processId}, which closes it. Throws 72000 if
+   * there is none.
+   */
+  public Snapshot acquireSnapshot(int snapshotId, int processId) {
     MetadataSnapshot latest = Futures.await(gateway.readMetadata());
     CatalogContents schema = latest.catalog().schema();
     RetainedSnapshot snapshot = schema.getMap(CatalogMap.RETAINED_SNAPSHOTS).get(snapshotId);
     if (snapshot == null) {
       throw new SqlException(
           SqlState.SNAPSHOT_TOO_OLD,
-          "snapshot " + snapshotId + " is not retained: it was released, or has expired");
+          "snapshot "
+              + snapshotId
+              + " is not retained: it was released, has expired, or filled the disk or the memory of a node");
     }
     DecodedState state = DECODED_STATES.getUnchecked(snapshot);
     SchemaCatalog catalog =
@@ -115,7 +122,8 @@ public record RetainedSnapshots(Gateway gateway) {
                 .findRetiredMap(snapshot.version())
                 .orElse(latest.shardMap()),
             latest.shards());
-    return new GatewaySnapshot(gateway, gateway.getMetadataReader().pin(metadata), null);
+    return new GatewaySnapshot(
+        gateway, gateway.getMetadataReader().pin(metadata, new SnapshotOwner(processId)), null);
   }
 
   /** The statistics of a table that has lost a column have a placeholder of another type for it. */
@@ -139,13 +147,21 @@ public record RetainedSnapshots(Gateway gateway) {
             .anyMatch(ordinal -> latestTable.findOrdinal(table, ordinal) < 0);
   }
 
-  public void releaseExpiredSnapshots() {
+  /** Releases the snapshots in {@code schema} that have expired, or that {@code horizon} ends. */
+  public void releaseExpiredSnapshots(CatalogContents schema, HorizonStatus horizon) {
+    Predicate<RetainedSnapshot> isObsolete =
+        snapshot ->
+            snapshot.expiryMillis() < System.currentTimeMillis()
+                || (horizon.endsRetainedSnapshots() && snapshot.version() <= horizon.version());
+    if (schema.getMap(CatalogMap.RETAINED_SNAPSHOTS).values().stream().noneMatch(isObsolete)) {
+      return;
+    }
     gateway
         .readSchema()
         .getMap(CatalogMap.RETAINED_SNAPSHOTS)
         .forEach(
             (snapshotId, snapshot) -> {
-              if (snapshot.expiryMillis() < System.currentTimeMillis()) {
+              if (isObsolete.test(snapshot)) {
                 releaseSnapshot(snapshotId);
               }
             });

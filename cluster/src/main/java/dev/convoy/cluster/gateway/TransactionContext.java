@@ -23,6 +23,7 @@ final class TransactionContext {
   private MetadataReader.@Nullable PinnedMetadata repeatableMetadata;
   private volatile @Nullable Participants participants;
   private final LockWaits lockWaits = new LockWaits();
+  private final SnapshotOwner snapshotOwner = new SnapshotOwner(0);
 
   /** Whether a statement before the current one has used a snapshot. */
   private boolean hadUsedSnapshot;
@@ -52,14 +53,14 @@ final class TransactionContext {
     MetadataReader reader = gateway.getMetadataReader();
     hasReadLatestMetadata = repeatableMetadata == null;
     if (repeatableMetadata == null) {
-      repeatableMetadata = reader.readPinned();
+      repeatableMetadata = reader.readPinned(snapshotOwner);
     }
-    return startStatementAt(reader.pin(repeatableMetadata.metadata()));
+    return startStatementAt(reader.pin(repeatableMetadata.metadata(), snapshotOwner));
   }
 
   /** As {@link #startStatement} under READ COMMITTED, whatever the isolation level. */
   MetadataReader.PinnedMetadata startStatementAtLatestVersion() {
-    return startStatementAt(gateway.getMetadataReader().readPinned());
+    return startStatementAt(gateway.getMetadataReader().readPinned(snapshotOwner));
   }
 
   private MetadataReader.PinnedMetadata startStatementAt(MetadataReader.PinnedMetadata pinned) {
@@ -86,6 +87,10 @@ final class TransactionContext {
       isolationLevel = level;
     }
     return !hasUsedSnapshot;
+  }
+
+  SnapshotOwner getSnapshotOwner() {
+    return snapshotOwner;
   }
 
   LockWaits getLockWaits() {

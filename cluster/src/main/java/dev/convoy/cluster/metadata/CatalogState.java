@@ -219,15 +219,23 @@ final class CatalogState {
    * Lowers {@code horizon} to the oldest version that an index build reads or a snapshot retains.
    */
   long limitHorizon(long horizon) {
-    long retainedVersion =
-        contents.getMap(CatalogMap.RETAINED_SNAPSHOTS).values().stream()
-            .mapToLong(RetainedSnapshot::version)
-            .reduce(horizon, Math::min);
+    return Math.min(horizon, Math.min(getRetainedVersion(), getBuildVersion()));
+  }
+
+  /** Returns the oldest version that a snapshot retains, or {@link Long#MAX_VALUE}. */
+  long getRetainedVersion() {
+    return contents.getMap(CatalogMap.RETAINED_SNAPSHOTS).values().stream()
+        .mapToLong(RetainedSnapshot::version)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** Returns the oldest version that an index build reads, or {@link Long#MAX_VALUE}. */
+  long getBuildVersion() {
     return contents.getMap(CatalogMap.INDEXES).values().stream()
         .map(IndexState::build)
         .filter(Objects::nonNull)
         .mapToLong(IndexBuild::startVersion)
-        .reduce(retainedVersion, Math::min);
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
@@ -53,11 +54,15 @@ final class GatewayMonitor {
 
   private volatile Heartbeat.EncodedLoads loads = Heartbeat.EncodedLoads.encode(Map.of());
 
+  private final HorizonTracker horizonTracker;
+  private volatile HorizonStatus horizonStatus = HorizonStatus.UNKNOWN;
+
   private record Report(Heartbeat heartbeat, long nanos) {}
 
   GatewayMonitor(MetadataState state, LongSupplier nanoClock, IntPredicate isReachable) {
     this.isReachable = isReachable;
     this.state = state;
+    horizonTracker = new HorizonTracker(state);
     this.nanoClock = nanoClock;
     startNanos = nanoClock.getAsLong();
   }
@@ -78,7 +83,8 @@ final class GatewayMonitor {
         unavailableNodeIds,
         fullNodeIds,
         hasIncompleteShard,
-        loads);
+        loads,
+        horizonStatus);
   }
 
   /** Recomputes the node lists of the heartbeat replies. */
@@ -97,6 +103,7 @@ final class GatewayMonitor {
             .map(Map.Entry::getKey)
             .toList();
     hasIncompleteShard = findIncompleteShard();
+    horizonStatus = describeHorizon();
     Topology topology = state.getTopology();
     unavailableNodeIds =
         topology.nodes().stream()
@@ -114,6 +121,17 @@ final class GatewayMonitor {
                         || getNodeState(nodeId) == NodeState.STOPPING
                         || isRelievedOfQueries(nodeId, topology))
             .toList();
+  }
+
+  private HorizonStatus describeHorizon() {
+    Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+    reports.forEach(
+        (nodeId, report) -> {
+          if (!isSilent(nodeId, LEASE)) {
+            heartbeats.put(nodeId, report.heartbeat());
+          }
+        });
+    return horizonTracker.describeHorizon(heartbeats, this::isDown, nanoClock.getAsLong());
   }
 
   /** After a start of the whole cluster, no node could do the work of another any faster. */
@@ -167,7 +185,9 @@ final class GatewayMonitor {
     reports.put(
         nodeId,
         new Report(
-            new Heartbeat(0, NodeHealth.STARTING, 0, 0, Set.of(), 0), nanoClock.getAsLong()));
+            new Heartbeat(
+                0, NodeHealth.STARTING, Heartbeat.OldestSnapshot.ofVersion(0), 0, Set.of(), 0),
+            nanoClock.getAsLong()));
   }
 
   boolean hasFinished(TransactionId transaction) {
@@ -200,14 +220,15 @@ final class GatewayMonitor {
           Math.min(
               horizon,
               report != null && report.heartbeat().epoch() == epoch
-                  ? report.heartbeat().oldestVersion()
+                  ? report.heartbeat().oldestSnapshot().version()
                   : 0);
     }
     // An epoch can end early to break a lock. Its snapshots still last for the whole lease.
     for (NodeDescriptor node : state.getTopology().nodes()) {
       if (!isSilent(node.nodeId(), LEASE)) {
         Report report = reports.get(node.nodeId());
-        horizon = Math.min(horizon, report == null ? 0 : report.heartbeat().oldestVersion());
+        horizon =
+            Math.min(horizon, report == null ? 0 : report.heartbeat().oldestSnapshot().version());
       }
     }
     return horizon;

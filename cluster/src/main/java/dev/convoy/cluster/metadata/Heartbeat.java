@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.Tag;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * A gateway's periodic report, which renews its lease. It is not logged.
  *
- * @param oldestVersion no snapshot of this gateway, open or future, is older
  * @param nextSequence every transaction of the epoch below it has finished, unless it is in {@code
  *     activeSequences}
  */
@@ -22,10 +22,23 @@ import org.jspecify.annotations.Nullable;
 public record Heartbeat(
     long epoch,
     NodeHealth health,
-    long oldestVersion,
+    OldestSnapshot oldestSnapshot,
     long nextSequence,
     Set<Long> activeSequences,
     long knownTopologyVersion) {
+  /**
+   * What a gateway holds back.
+   *
+   * @param version no snapshot of this gateway, open or future, is older
+   * @param isOpen whether an open snapshot has that version; the other fields describe it
+   * @param processId its session, or 0
+   */
+  public record OldestSnapshot(long version, boolean isOpen, long ageMillis, int processId) {
+    public static OldestSnapshot ofVersion(long version) {
+      return new OldestSnapshot(version, false, 0, 0);
+    }
+  }
+
   /**
    * Every field is true of some past moment, so a deposed leader may send it.
    *
@@ -44,7 +57,8 @@ public record Heartbeat(
       List<Integer> unavailableNodeIds,
       List<Integer> fullNodeIds,
       boolean hasIncompleteShard,
-      EncodedLoads loads) {}
+      EncodedLoads loads,
+      HorizonStatus horizon) {}
 
   /** The load of each node in percent. The leader encodes it once for many replies. */
   @Tag("EncodedLoads")

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.lock.LockQueues;
@@ -27,6 +28,7 @@ import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -355,6 +357,16 @@ public final class MetadataState implements ReplicatedState {
 
   public synchronized CatalogContents getContents() {
     return catalog.getSchema();
+  }
+
+  /** Returns the oldest version of each kind of logged work that holds back the horizon. */
+  synchronized Map<HorizonStatus.Holder, Long> findLoggedHolds() {
+    Map<HorizonStatus.Holder, Long> versions = new EnumMap<>(HorizonStatus.Holder.class);
+    versions.put(HorizonStatus.Holder.RETAINED_SNAPSHOT, catalog.getRetainedVersion());
+    versions.put(HorizonStatus.Holder.INDEX_BUILD, catalog.getBuildVersion());
+    versions.put(HorizonStatus.Holder.RESHARDING, resharding.limitHorizon(Long.MAX_VALUE));
+    versions.values().removeIf(version -> version == Long.MAX_VALUE);
+    return versions;
   }
 
   synchronized long getHorizon() {

@@ -3,6 +3,7 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.NodeBuild;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.shard.DiskUsage;
+import dev.convoy.cluster.shard.RetentionLimit;
 import dev.convoy.types.Tag;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param build null until the first heartbeat of a registration
  * @param declinesQueries whether it has started too recently to keep up with its share of the
  *     queries
+ * @param obstructingVersion see {@link RetentionLimit#findObstructingVersion}
  */
 @Tag("NodeHealth")
 public record NodeHealth(
@@ -31,7 +33,8 @@ public record NodeHealth(
     Map<Integer, List<Integer>> voterIds,
     @Nullable NodeBuild build,
     long uptimeMillis,
-    boolean declinesQueries) {
+    boolean declinesQueries,
+    long obstructingVersion) {
   static final NodeHealth STARTING =
       new NodeHealth(
           NodeState.RECOVERING,
@@ -44,7 +47,8 @@ public record NodeHealth(
           Map.of(),
           null,
           0,
-          false);
+          false,
+          RetentionLimit.NO_VERSION);
 
   long getHighestResolvedVersion() {
     return resolvedVersions.values().stream().reduce(0L, Math::max);

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.List;
@@ -9,15 +10,18 @@ record ClusterHealth(
     ClusterVersion clusterVersion,
     List<Integer> suspectNodeIds,
     List<Integer> unavailableNodeIds,
-    boolean hasIncompleteShard) {
+    boolean hasIncompleteShard,
+    HorizonStatus horizon) {
   static final ClusterHealth UNKNOWN =
-      new ClusterHealth(ClusterVersion.UNVERSIONED, List.of(), List.of(), false);
+      new ClusterHealth(
+          ClusterVersion.UNVERSIONED, List.of(), List.of(), false, HorizonStatus.UNKNOWN);
 
   static ClusterHealth readFrom(Heartbeat.Reply reply) {
     return new ClusterHealth(
         reply.clusterVersion().requireSupported(),
         reply.suspectNodeIds(),
         reply.unavailableNodeIds(),
-        reply.hasIncompleteShard());
+        reply.hasIncompleteShard(),
+        reply.horizon());
   }
 }

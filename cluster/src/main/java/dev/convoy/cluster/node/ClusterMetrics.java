@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.raft.LeaderClient;
@@ -8,6 +9,7 @@ import dev.convoy.storage.replica.ReplicaStore;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** The metrics of a node's gateway and replicas. */
 record ClusterMetrics(
@@ -15,7 +17,8 @@ record ClusterMetrics(
     LeaderClient leaders,
     LocalReplicas replicas,
     ShardService shardService,
-    MetadataService metadataService) {
+    MetadataService metadataService,
+    HorizonStatus horizon) {
   Map<String, Long> collectMetrics() {
     Map<String, Long> metrics = new TreeMap<>();
     gateway.addMetrics(metrics);
@@ -38,6 +41,9 @@ record ClusterMetrics(
             .findLeadingReplica()
             .map(leader -> leader.getState().countUnresolvedOutcomes())
             .orElse(0L));
+    metrics.put("convoy_horizon_age_seconds", TimeUnit.MILLISECONDS.toSeconds(horizon.ageMillis()));
+    metrics.put("convoy_horizon_holder_node_id", (long) horizon.nodeId());
+    metrics.put("convoy_horizon_holder_pid", (long) horizon.processId());
     return metrics;
   }
 }

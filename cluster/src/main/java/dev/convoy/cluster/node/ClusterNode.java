@@ -6,6 +6,7 @@ import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
@@ -357,11 +358,13 @@ public final class ClusterNode implements Cluster {
           scans.expireCursors();
           indexBuilder.resumeBuilds();
         });
+    threads.repeat("retention", COMPACTION_INTERVAL, health::checkRetention);
     repeatOnMetadataLeader("resharding", STATISTICS_INTERVAL, resharder::resumeResharding);
     repeatOnMetadataLeader(
         "snapshot-expiry",
-        Duration.ofMinutes(1),
-        _ -> getRetainedSnapshots().releaseExpiredSnapshots());
+        COMPACTION_INTERVAL,
+        state ->
+            getRetainedSnapshots().releaseExpiredSnapshots(state.getContents(), describeHorizon()));
     repeatOnMetadataLeader(
         "loss-recovery",
         COMPACTION_INTERVAL,
@@ -528,6 +531,11 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
+  public HorizonStatus describeHorizon() {
+    return health.getHorizon();
+  }
+
+  @Override
   public List<ClusterStatus.ZoneStatus> describeKnownZones() {
     return health.describeKnownZones();
   }
@@ -587,7 +595,8 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public Map<String, Long> getMetrics() {
-    return new ClusterMetrics(gateway, leaders, replicas, shardService, metadataService)
+    return new ClusterMetrics(
+            gateway, leaders, replicas, shardService, metadataService, describeHorizon())
         .collectMetrics();
   }
 

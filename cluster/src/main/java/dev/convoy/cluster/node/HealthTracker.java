@@ -4,6 +4,7 @@ import static dev.convoy.cluster.node.BackgroundThreads.TICK;
 
 import com.google.common.base.Stopwatch;
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.NodeBuild;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.WarmUpPhase;
@@ -14,6 +15,7 @@ import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.cluster.shard.RetentionLimit;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.types.io.ClusterVersion;
@@ -41,6 +43,7 @@ final class HealthTracker {
   private volatile ClusterHealth clusterHealth = ClusterHealth.UNKNOWN;
   private volatile Supplier<WarmUpPhase> warmUpPhase = () -> WarmUpPhase.WARM;
   private volatile boolean isStopping;
+  private volatile long obstructingVersion = RetentionLimit.NO_VERSION;
 
   HealthTracker(
       RaftHost host,
@@ -98,7 +101,22 @@ final class HealthTracker {
         replicas.getStableVoterIds(),
         NodeBuild.LOCAL,
         uptime.elapsed().toMillis(),
-        warmUpPhase.get().declinesQueries(loadPercent));
+        warmUpPhase.get().declinesQueries(loadPercent),
+        obstructingVersion);
+  }
+
+  /** Call about once a second. It may visit every segment, so heartbeats do not wait for it. */
+  void checkRetention() {
+    obstructingVersion =
+        new RetentionLimit(shardService.getDiskSpace(), resources.getMemoryPool())
+            .findObstructingVersion(
+                shardService.getRunningReplicas().values().stream()
+                    .map(replica -> replica.getState().getStore())
+                    .toList());
+  }
+
+  HorizonStatus getHorizon() {
+    return clusterHealth.horizon();
   }
 
   ClusterStatus getKnownMembers() {

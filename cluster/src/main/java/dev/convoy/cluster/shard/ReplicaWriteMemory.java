@@ -1,6 +1,6 @@
 package dev.convoy.cluster.shard;
-import dev.convoy.runtime.Limits;
 
+import dev.convoy.runtime.Limits;
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.replica.ReplicaStore;
@@ -39,7 +39,10 @@ final class ReplicaWriteMemory {
     this.pool = pool;
   }
 
-  /** Measures {@code newStores}, and gives each an equal share of the limit for recent rows, and as much for the versions of delete marks. */
+  /**
+   * Measures {@code newStores}, and gives each an equal share of the limit for recent rows, and as
+   * much for the versions of delete marks.
+   */
   synchronized void updateUsage(List<ReplicaStore> newStores) {
     stores = newStores;
     stores.forEach(

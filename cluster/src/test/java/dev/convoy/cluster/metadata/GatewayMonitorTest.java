@@ -10,6 +10,7 @@ import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.DiskUsage;
+import dev.convoy.cluster.shard.RetentionLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,8 @@ final class GatewayMonitorTest {
           node.nodeId() == 1
               ? describeHealth(nodeState, 0, declinesQueries)
               : describeHealth(NodeState.UP, peerUptimeMillis, false);
-      heartbeats.add(new Heartbeat(epoch, health, 0, 0, Set.of(), 0));
+      heartbeats.add(
+          new Heartbeat(epoch, health, Heartbeat.OldestSnapshot.ofVersion(0), 0, Set.of(), 0));
     }
     heartbeats.forEach(monitor::recordHeartbeat);
     monitor.updateNodeLists();
@@ -73,6 +75,7 @@ final class GatewayMonitorTest {
         Map.of(),
         NodeBuild.LOCAL,
         uptimeMillis,
-        declinesQueries);
+        declinesQueries,
+        RetentionLimit.NO_VERSION);
   }
 }

@@ -191,7 +191,9 @@ final class MetadataStateTest {
   void keepsTheSnapshotsOfAnEpochThatEndedEarlyForTheWholeLease() {
     commit(1, 1);
     commit(2, 2);
-    monitor.recordHeartbeat(new Heartbeat(epoch, NodeHealth.STARTING, 1, 10, Set.of(), 0));
+    monitor.recordHeartbeat(
+        new Heartbeat(
+            epoch, NodeHealth.STARTING, Heartbeat.OldestSnapshot.ofVersion(1), 10, Set.of(), 0));
     apply(new MetadataCommand.ExpireEpochs(List.of(epoch)));
     clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(9));
     assertThat(monitor.computeHorizon()).isOne();
@@ -232,7 +234,9 @@ final class MetadataStateTest {
     commit(2, 2);
     assertThat(monitor.computeHorizon()).isZero();
     clockNanos.addAndGet(TimeUnit.HOURS.toNanos(1));
-    monitor.recordHeartbeat(new Heartbeat(epoch, NodeHealth.STARTING, 1, 10, Set.of(4L), 0));
+    monitor.recordHeartbeat(
+        new Heartbeat(
+            epoch, NodeHealth.STARTING, Heartbeat.OldestSnapshot.ofVersion(1), 10, Set.of(4L), 0));
     assertThat(monitor.computeHorizon()).isOne();
     assertThat(
             LongStream.of(3, 4, 10)

@@ -87,7 +87,7 @@ final class CatalogLimitTest {
       Accounts.create(cluster, "later_accounts");
       snapshots.releaseSnapshot(1);
       snapshots.retainSnapshot(5);
-      try (Snapshot snapshot = snapshots.acquireSnapshot(5)) {
+      try (Snapshot snapshot = snapshots.acquireSnapshot(5, 0)) {
         assertThat(snapshot.getCatalog().getTables()).hasSize(2);
       }
     }

@@ -51,7 +51,7 @@ final class ReplicatedTableRepairTest {
       TestCluster.waitUntil("the table is repaired", () -> isRepaired(accounts));
       assertFailsWith(
           SqlState.SNAPSHOT_TOO_OLD,
-          () -> cluster.getNode(1).getRetainedSnapshots().acquireSnapshot(1).close());
+          () -> cluster.getNode(1).getRetainedSnapshots().acquireSnapshot(1, 0).close());
       try (Transaction transaction = accounts.begin(1);
           Snapshot snapshot = transaction.acquireSnapshot()) {
         TableDescriptor table = snapshot.getCatalog().findTable("public", "accounts").orElseThrow();

@@ -58,7 +58,7 @@ final class ReshardingTest {
       cluster.stop(1, 2, 3);
       cluster.start(1, 2, 3);
       cluster.waitUntilUp();
-      try (Snapshot retained = cluster.getNode(3).getRetainedSnapshots().acquireSnapshot(7)) {
+      try (Snapshot retained = cluster.getNode(3).getRetainedSnapshots().acquireSnapshot(7, 0)) {
         assertThat(accounts.read(retained)).isEqualTo(expected);
       }
       cluster.getNode(1).getRetainedSnapshots().releaseSnapshot(7);

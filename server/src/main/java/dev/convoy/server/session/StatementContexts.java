@@ -41,7 +41,9 @@ record StatementContexts(
     Snapshot snapshot =
         snapshotId == 0
             ? trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot)
-            : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId);
+            : node.cluster()
+                .getRetainedSnapshots()
+                .acquireSnapshot(snapshotId, activity.getProcessId());
     trace.setSnapshotVersion(snapshot.getVersion());
     try {
       Authorizer authorizer =
@@ -97,7 +99,9 @@ record StatementContexts(
     int snapshotId = getRetainedSnapshotId();
     return snapshotId == 0
         ? transactions.acquireCatalogSnapshot()
-        : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId);
+        : node.cluster()
+            .getRetainedSnapshots()
+            .acquireSnapshot(snapshotId, activity.getProcessId());
   }
 
   StatementContext createContext(Snapshot snapshot, Authorizer authorizer, StatementTrace trace) {

@@ -156,6 +156,7 @@ final class TransactionState {
   Transaction getTransaction() {
     if (transaction == null) {
       transaction = cluster.beginTransaction(getIsolationLevel(settings));
+      transaction.setProcessId(activity.getProcessId());
       activity.setLocks(transaction.getLocks());
       if (settings.isEnabled(Setting.ALLOW_LARGE_CATALOG)) {
         transaction.raiseCatalogLimit();

@@ -6,6 +6,7 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.ReshardStatus;
 import dev.convoy.cluster.Zones;
 import dev.convoy.cluster.schema.LossReport;
@@ -55,7 +56,18 @@ final class ConvoyTables {
             .addColumn("name", TEXT, Definition::name)
             .addColumn("definition", TEXT, Definition::sql)
             .addColumn("schema_name", TEXT, Definition::schema),
-        createLossTable());
+        createLossTable(),
+        createHorizonTable());
+  }
+
+  private static VirtualTable<HorizonStatus> createHorizonTable() {
+    return new VirtualTable<>(
+            SCHEMA, "horizon", context -> List.of(context.cluster().describeHorizon()))
+        .addColumn("version", BIGINT, HorizonStatus::version)
+        .addColumn("age_ms", BIGINT, HorizonStatus::ageMillis)
+        .addColumn("holder", TEXT, row -> row.holder().name().toLowerCase(Locale.ROOT))
+        .addColumn("node_id", INTEGER, row -> row.nodeId() == 0 ? null : row.nodeId())
+        .addColumn("pid", INTEGER, row -> row.processId() == 0 ? null : row.processId());
   }
 
   private static VirtualTable<ShardRow> createShardTable() {

@@ -1,14 +1,12 @@
 package dev.convoy.storage.checkpoint;
-import dev.convoy.storage.table.MarkFile;
-import dev.convoy.storage.segment.Segment;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.Optional;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.table.DeleteMarks;
+import dev.convoy.storage.table.MarkFile;
 import dev.convoy.storage.table.RecentRows;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.SegmentIndex;
@@ -29,9 +27,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The state of a replica after one command. Capturing it copies no rows and visits no segment. It
@@ -178,7 +178,8 @@ public final class Checkpoint implements AutoCloseable {
                 stored.segment(),
                 new File(getSegmentFileName(stored.id()), stored.checksum()),
                 directory));
-        writeMarkFile(stored.id(), stored.marks().getFile(), directory, manifest).ifPresent(files::add);
+        writeMarkFile(stored.id(), stored.marks().getFile(), directory, manifest)
+            .ifPresent(files::add);
         manifest.writeEntry(
             encodeSegment(stored.id(), stored.checksum(), stored.stamp(), stored.marks()));
       }
@@ -263,7 +264,8 @@ public final class Checkpoint implements AutoCloseable {
   }
 
   private ManifestEntry.MarkLayer encodeLayer(DeleteMarks.Layer layer) {
-    return new ManifestEntry.MarkLayer(getReference(layer.stamp()), encodePositions(layer.positions()));
+    return new ManifestEntry.MarkLayer(
+        getReference(layer.stamp()), encodePositions(layer.positions()));
   }
 
   private static byte[] encodePositions(RoaringBitmap positions) {

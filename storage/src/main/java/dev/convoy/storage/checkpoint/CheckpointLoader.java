@@ -20,7 +20,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,9 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /** Fills an empty {@link ReplicaState} from a checkpoint, whose segments it links. */
 public final class CheckpointLoader {
@@ -145,7 +142,10 @@ public final class CheckpointLoader {
           requireNonNull(segmentsByTable.get(currentTable))
               .add(
                   new UnopenedSegment(
-                      file.id(), file.checksum(), getStamp(file.stamp()), marks.loadMarks(file, this::getStamp)));
+                      file.id(),
+                      file.checksum(),
+                      getStamp(file.stamp()),
+                      marks.loadMarks(file, this::getStamp)));
       case ManifestEntry.Rows rows -> loadRows(requireNonNull(currentTable), rows);
       case ManifestEntry.Sketches sketches ->
           requireNonNull(currentTable)

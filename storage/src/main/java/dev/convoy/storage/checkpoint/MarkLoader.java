@@ -79,7 +79,9 @@ final class MarkLoader {
         DeleteMarks.of(
                 IntStream.range(0, positions.length)
                     .mapToObj(
-                        i -> new DeleteMarks.Mark(positions[i], getStamp.apply(entry.markStamps()[i])))
+                        i ->
+                            new DeleteMarks.Mark(
+                                positions[i], getStamp.apply(entry.markStamps()[i])))
                     .toList(),
                 entry.markLayers().stream()
                     .map(

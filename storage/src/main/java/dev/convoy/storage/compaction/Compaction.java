@@ -1,5 +1,4 @@
 package dev.convoy.storage.compaction;
-import dev.convoy.storage.segment.SegmentFormat;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.SegmentFormat;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.DeleteFilter;
@@ -22,7 +22,6 @@ import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.LongVector;
@@ -223,7 +222,8 @@ public final class Compaction implements AutoCloseable {
               + inputs.stream()
                   .mapToInt(
                       input ->
-                          input.segment().getRowCount() - input.estimateDeletesThrough(job.horizon()))
+                          input.segment().getRowCount()
+                              - input.estimateDeletesThrough(job.horizon()))
                   .sum());
     }
   }
@@ -236,9 +236,10 @@ public final class Compaction implements AutoCloseable {
     SegmentWriter.writeSegment(
         batch,
         layout,
-        (format == SegmentFormat.UNINDEXED ? rowIdRanges : coverRowIds(batch)).coarsen(MAX_ROW_ID_RANGE_COUNT),
+        (format == SegmentFormat.UNINDEXED ? rowIdRanges : coverRowIds(batch))
+            .coarsen(MAX_ROW_ID_RANGE_COUNT),
         descriptor,
-format,
+        format,
         bytes);
     int[] rowsInOrder = new int[sourceRows.length];
     for (int position = 0; position < rowsInOrder.length; position++) {
@@ -332,7 +333,9 @@ format,
     }
     for (int input = 0; input < inputs.size(); input++) {
       int[] inputRows = rowsByPosition.get(input);
-      inputs.get(input).marks()
+      inputs
+          .get(input)
+          .marks()
           .forEachMark(
               (stamp, position) -> {
                 if (inputRows[position] != DROPPED) {

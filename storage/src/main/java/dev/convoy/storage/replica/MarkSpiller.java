@@ -26,9 +26,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the heap that the versions of one replica's delete marks take. A <em>round</em> moves
- * those of the segments with the most to {@link MarkFile}s, and drops the files that the horizon has
- * passed. It changes no result, so it is not logged. Thread-safe; no caller may hold the command
- * lock.
+ * those of the segments with the most to {@link MarkFile}s, and drops the files that the horizon
+ * has passed. It changes no result, so it is not logged. Thread-safe; no caller may hold the
+ * command lock.
  */
 final class MarkSpiller {
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkSpiller.class);

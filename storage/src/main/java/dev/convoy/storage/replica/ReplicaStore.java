@@ -84,7 +84,13 @@ public final class ReplicaStore implements AutoCloseable {
     spiller = new MarkSpiller(commandLock, () -> state, files, compactionExecutor);
     runner =
         new CompactionRunner(
-            commandLock, () -> state, files, diskSpace, compactionExecutor, corruptionListener, spiller);
+            commandLock,
+            () -> state,
+            files,
+            diskSpace,
+            compactionExecutor,
+            corruptionListener,
+            spiller);
   }
 
   /**
@@ -302,6 +308,18 @@ public final class ReplicaStore implements AutoCloseable {
     return byteCounts;
   }
 
+  /** Visits every segment that has delete marks, but reads no file. */
+  public Retention measureRetention() {
+    ReplicaState current;
+    Set<Long> droppedTableIds;
+    synchronized (commandLock) {
+      current = state;
+      droppedTableIds = Set.copyOf(current.dropVersions.keySet());
+    }
+    return Retention.measure(
+        current.horizon, current.tables.values(), droppedTableIds, files.measurePinnedBytes());
+  }
+
   /** Returns the size of all segment files. */
   public long getStoredBytes() {
     return files.getStoredBytes();
@@ -397,7 +415,8 @@ public final class ReplicaStore implements AutoCloseable {
     ReplicaState restored = new ReplicaState(files);
     ReplicaState discarded = restored;
     try {
-      new CheckpointLoader(checkpointDirectory, restored, spiller.getLimitBytes()).loadState(new ManifestConverter());
+      new CheckpointLoader(checkpointDirectory, restored, spiller.getLimitBytes())
+          .loadState(new ManifestConverter());
       synchronized (commandLock) {
         if (!isClosed) {
           discarded = state;

@@ -1,6 +1,6 @@
 package dev.convoy.storage.segment;
-import dev.convoy.types.SqlException;
 
+import dev.convoy.types.SqlException;
 import java.util.UUID;
 
 /**

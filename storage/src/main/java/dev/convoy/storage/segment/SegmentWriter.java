@@ -1,9 +1,8 @@
 package dev.convoy.storage.segment;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.LongVector;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
@@ -11,13 +10,13 @@ import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes segments. Equal input gives equal bytes. */
 public final class SegmentWriter {

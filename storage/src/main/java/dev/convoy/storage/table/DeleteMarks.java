@@ -1,9 +1,9 @@
 package dev.convoy.storage.table;
-import dev.convoy.storage.segment.Segment;
-import java.util.Optional;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.storage.Outcome;
+import dev.convoy.storage.segment.Segment;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
@@ -58,7 +59,8 @@ public final class DeleteMarks {
   private final long uncompressedCapacity;
   private final long layerBytes;
   private final long heapBytes;
-  // Empty, or a bit for each position in the runs and layers, modulo the size. Later instances share it, and set
+  // Empty, or a bit for each position in the runs and layers, modulo the size. Later instances
+  // share it, and set
   // further bits.
   private final long[] filterWords;
 
@@ -149,7 +151,9 @@ public final class DeleteMarks {
         : 0;
   }
 
-  /** Returns about how much less heap the marks that pass {@code filter} would take as one layer. */
+  /**
+   * Returns about how much less heap the marks that pass {@code filter} would take as one layer.
+   */
   private long estimateVersionBytes(DeleteFilter filter) {
     long byteCount = 0;
     for (MarkRun run : runs) {
@@ -190,12 +194,13 @@ public final class DeleteMarks {
       return null;
     }
     long[] versions = new long[findLastPosition() + 1];
-    withFile(null).forEachMark(
-        (stamp, position) -> {
-          if (isMoved.test(stamp)) {
-            versions[position] = stamp.getVersion();
-          }
-        });
+    withFile(null)
+        .forEachMark(
+            (stamp, position) -> {
+              if (isMoved.test(stamp)) {
+                versions[position] = stamp.getVersion();
+              }
+            });
     if (file != null) {
       file.forEachVersion(
           DeleteFilter.COMMITTED, (version, position) -> versions[position] = version);
@@ -215,8 +220,8 @@ public final class DeleteMarks {
   }
 
   /**
-   * Replaces the current file by {@code newFile}, which {@link #writeFile} has returned for these or
-   * for earlier marks with that file. No stamp may be decided meanwhile.
+   * Replaces the current file by {@code newFile}, which {@link #writeFile} has returned for these
+   * or for earlier marks with that file. No stamp may be decided meanwhile.
    */
   public DeleteMarks moveToFile(MarkFile newFile) {
     RoaringBitmap moved = newFile.positions();
@@ -242,8 +247,9 @@ public final class DeleteMarks {
   }
 
   /**
-   * Returns the marks outside the layers and the file, including aborted ones. A stamp is encoded as its commit
-   * version, or by {@code encodeStamp} if it was pending when these marks were created.
+   * Returns the marks outside the layers and the file, including aborted ones. A stamp is encoded
+   * as its commit version, or by {@code encodeStamp} if it was pending when these marks were
+   * created.
    */
   public EncodedMarks encodeListedMarks(ToLongFunction<WriteStamp> encodeStamp) {
     int count = runs.stream().mapToInt(MarkRun::getSize).sum();
@@ -257,8 +263,8 @@ public final class DeleteMarks {
   }
 
   /**
-   * Returns the stamp of the mark at {@code position}. A committed one may have a later version than
-   * its delete, and another on each replica.
+   * Returns the stamp of the mark at {@code position}. A committed one may have a later version
+   * than its delete, and another on each replica.
    */
   public @Nullable WriteStamp findStamp(int position) {
     return file != null && file.positions().contains(position)
@@ -295,8 +301,8 @@ public final class DeleteMarks {
   }
 
   /**
-   * Returns a lower bound of the number of commits through {@code version}, and reads no file. It is
-   * exact if there is no later commit.
+   * Returns a lower bound of the number of commits through {@code version}, and reads no file. It
+   * is exact if there is no later commit.
    */
   int estimateMarksThrough(long version) {
     return countHeapMarks(DeleteFilter.selectThrough(version))
@@ -373,7 +379,8 @@ public final class DeleteMarks {
     if (newPositions.length >= getMinLayerSize(old.layers.size() + 1)) {
       List<Layer> newLayers = new ArrayList<>(old.layers);
       newLayers.add(optimizeLayer(new Layer(stamp, RoaringBitmap.bitmapOf(newPositions))));
-      return new DeleteMarks(old.runs, newLayers, estimateLayerBytes(newLayers), capacity, words, file);
+      return new DeleteMarks(
+          old.runs, newLayers, estimateLayerBytes(newLayers), capacity, words, file);
     }
     MarkRun run = MarkRun.of(newPositions, stamp);
     List<MarkRun> newRuns = new ArrayList<>(old.runs);
@@ -389,9 +396,10 @@ public final class DeleteMarks {
   DeleteMarks addLayer(Layer layer, long horizon) {
     DeleteMarks old = compress(horizon);
     return new DeleteMarks(
-        old.runs,
-        ImmutableLists.concatenate(old.layers, List.of(optimizeLayer(layer))),
-        old.uncompressedCapacity).withFile(file);
+            old.runs,
+            ImmutableLists.concatenate(old.layers, List.of(optimizeLayer(layer))),
+            old.uncompressedCapacity)
+        .withFile(file);
   }
 
   private static int getMinLayerSize(int layerCount) {
@@ -406,15 +414,14 @@ public final class DeleteMarks {
     int wordCount =
         Math.min(
             MAX_FILTER_WORD_COUNT,
-            Integer.highestOneBit(
-                countHeapMarks(DeleteFilter.COMMITTED)
-                    / MARKS_PER_FILTER_WORD));
+            Integer.highestOneBit(countHeapMarks(DeleteFilter.COMMITTED) / MARKS_PER_FILTER_WORD));
     boolean hasSmallDeletes = runs.stream().mapToInt(MarkRun::getSize).sum() >= MIN_LAYER_SIZE;
     if (!hasSmallDeletes || wordCount <= filterWords.length) {
       return filterWords;
     }
     long[] words = new long[wordCount];
-    withFile(null).forEachPosition(DeleteFilter.NOT_ABORTED, position -> setFilterBit(words, position));
+    withFile(null)
+        .forEachPosition(DeleteFilter.NOT_ABORTED, position -> setFilterBit(words, position));
     return words;
   }
 

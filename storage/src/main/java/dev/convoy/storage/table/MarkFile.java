@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Committed delete marks of one segment whose versions are on disk. Immutable. The file is read only
- * for a filter that includes some of the versions and excludes others, so not for a new snapshot or
- * a conflict check. Each replica chooses by itself which marks it stores so.
+ * Committed delete marks of one segment whose versions are on disk. Immutable. The file is read
+ * only for a filter that includes some of the versions and excludes others, so not for a new
+ * snapshot or a conflict check. Each replica chooses by itself which marks it stores so.
  *
  * @param quantiles {@link #INTERVAL_COUNT} + 1 of the sorted versions at equal distances, from the
  *     smallest to the largest
@@ -34,7 +34,9 @@ public record MarkFile(RoaringBitmap positions, long[] quantiles, @Nullable Vers
   /** A segment without table columns. It has the version of each mark, by ascending position. */
   public record Versions(Segment segment, String checksum) {}
 
-  /** Writes the marks of an array that has a commit version or 0 at each position, and not only 0. */
+  /**
+   * Writes the marks of an array that has a commit version or 0 at each position, and not only 0.
+   */
   static MarkFile write(long[] versionsByPosition, SegmentFiles files) {
     RoaringBitmap positions = new RoaringBitmap();
     LongVector versions = new LongVector(SqlType.BIGINT);

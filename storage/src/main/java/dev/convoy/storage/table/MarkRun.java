@@ -1,5 +1,4 @@
 package dev.convoy.storage.table;
-import org.roaringbitmap.RoaringBitmap;
 
 import com.google.common.primitives.Ints;
 import dev.convoy.storage.Outcome;
@@ -11,6 +10,7 @@ import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Delete marks by ascending position. Immutable. A mark that was committed when the run was built

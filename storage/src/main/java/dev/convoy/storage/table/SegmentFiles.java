@@ -138,6 +138,11 @@ public final class SegmentFiles {
     return storedBytes.get();
   }
 
+  /** Returns the size of the retired files that pins keep. */
+  public synchronized long measurePinnedBytes() {
+    return retired.values().stream().flatMap(List::stream).mapToLong(Segment::getByteCount).sum();
+  }
+
   public long getDeletedBytes() {
     return deletedBytes.get();
   }

@@ -1,7 +1,7 @@
 package dev.convoy.storage.table;
-import java.util.stream.Stream;
 
 import dev.convoy.storage.segment.Segment;
+import java.util.stream.Stream;
 
 /**
  * A segment of a table.

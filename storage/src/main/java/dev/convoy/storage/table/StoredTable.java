@@ -1,6 +1,4 @@
 package dev.convoy.storage.table;
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one table on one replica. One thread at a time changes it, and may read it freely;
@@ -344,7 +344,8 @@ public final class StoredTable {
    * Changes the representation of the current marks of {@code stored}, and retires a file that they
    * no longer use. Returns the result, or null if the table no longer has the segment.
    */
-  public @Nullable StoredSegment updateMarks(StoredSegment stored, UnaryOperator<DeleteMarks> update) {
+  public @Nullable StoredSegment updateMarks(
+      StoredSegment stored, UnaryOperator<DeleteMarks> update) {
     StoredSegment current = getSegmentIndex().findCurrent(stored);
     if (current == null) {
       return null;

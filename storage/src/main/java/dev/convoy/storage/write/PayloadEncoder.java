@@ -1,10 +1,10 @@
 package dev.convoy.storage.write;
-import dev.convoy.storage.segment.SegmentFormat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.RowIds;
 import dev.convoy.storage.segment.DenseValues;
 import dev.convoy.storage.segment.RowLayout;
+import dev.convoy.storage.segment.SegmentFormat;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.StoredColumns;
@@ -82,7 +82,8 @@ public final class PayloadEncoder {
     if (rows.getColumnCount() > columnCount) {
       assignSuccessors((LongVector) rows.getVector(columnCount).flatten(), rowIds);
     }
-    return writePayload(appendColumns(storedRows, rowIds), layout, storedTable, SegmentFormat.SECTIONED);
+    return writePayload(
+        appendColumns(storedRows, rowIds), layout, storedTable, SegmentFormat.SECTIONED);
   }
 
   private static void assignSuccessors(LongVector replacedIds, LongVector rowIds) {
@@ -105,7 +106,8 @@ public final class PayloadEncoder {
         writePayload(
             appendColumns(storedRows, rows.getVector(columnCount)),
             chooseLayout(storedTable, storedRows, isBulk),
-            storedTable, SegmentFormat.SECTIONED);
+            storedTable,
+            SegmentFormat.SECTIONED);
     markReinserted(payload);
     return payload;
   }
@@ -113,7 +115,8 @@ public final class PayloadEncoder {
   /** Encodes the rows of an index, whose last column holds their ids. */
   public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows, boolean isBulk) {
     checkDistinctKeys(storage, rows);
-    return writePayload(rows, chooseLayout(storage, rows, isBulk), storage, SegmentFormat.SECTIONED);
+    return writePayload(
+        rows, chooseLayout(storage, rows, isBulk), storage, SegmentFormat.SECTIONED);
   }
 
   /** Returns the non-empty {@code payload} of {@code storedTable} as a segment. */
@@ -121,13 +124,15 @@ public final class PayloadEncoder {
     return convertToSegment(storedTable, payload, SegmentFormat.SECTIONED);
   }
 
-  static byte[] convertToSegment(TableDescriptor storedTable, byte[] payload, SegmentFormat format) {
+  static byte[] convertToSegment(
+      TableDescriptor storedTable, byte[] payload, SegmentFormat format) {
     if (isSegment(payload)) {
       return payload;
     }
     Batch rows = readRowList(payload, StoredTable.getTypesWithRowId(storedTable));
     byte[] converted =
-        writePayload(rows, RowLayout.compute(storedTable, rows, RowLayout.NONE), storedTable, format);
+        writePayload(
+            rows, RowLayout.compute(storedTable, rows, RowLayout.NONE), storedTable, format);
     if (isReinserted(payload)) {
       markReinserted(converted);
     }

@@ -1,5 +1,4 @@
 package dev.convoy.storage.write;
-import dev.convoy.storage.segment.SegmentFormat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
@@ -11,6 +10,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.SearchKeys;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.SegmentFormat;
 import dev.convoy.storage.table.RangeSearch;
 import dev.convoy.storage.table.RowLocations;
 import dev.convoy.storage.table.SegmentFiles;
@@ -252,7 +252,11 @@ final class PrepareExecution {
     }
     // The transaction may have added the columns itself. Until it commits, only its segments have
     // them.
-    CommandResult result = insertSegment(table, PayloadEncoder.convertToSegment(columns, payload, SegmentFormat.selectForRowList(state.clusterVersion)));
+    CommandResult result =
+        insertSegment(
+            table,
+            PayloadEncoder.convertToSegment(
+                columns, payload, SegmentFormat.selectForRowList(state.clusterVersion)));
     if (result instanceof CommandResult.Accepted) {
       transaction.addWiderTable(prepare.writeNumber(), columns);
     }

@@ -1,5 +1,4 @@
 package dev.convoy.storage.write;
-import dev.convoy.storage.segment.SegmentFormat;
 
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
@@ -11,6 +10,7 @@ import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.SegmentFormat;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.RecentRows;
 import dev.convoy.storage.table.SegmentFiles;
@@ -137,7 +137,9 @@ public final class PreservedRows {
     byte[] payload = state.getOrCreateTransaction(prepare.transaction()).assemblePayload(prepare);
     if (payload != null && payload.length > 0) {
       TableDescriptor columns = StoredColumns.describe(prepare.table());
-      byte[] bytes = PayloadEncoder.convertToSegment(columns, payload, SegmentFormat.selectForRowList(state.clusterVersion));
+      byte[] bytes =
+          PayloadEncoder.convertToSegment(
+              columns, payload, SegmentFormat.selectForRowList(state.clusterVersion));
       addSegment(
           columns,
           state.files.create(bytes, bytes.length - 1),
