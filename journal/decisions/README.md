@@ -7,6 +7,7 @@
 - [Checking a plan from another node](optimizer/checking_remote_plans.md)
 - [Errors as values](optimizer/errors_as_values.md)
 - [Errors of rows that a query does not read](optimizer/errors_of_unread_rows.md)
+- [Estimates for rows that no analysis has seen](optimizer/new_rows.md)
 - [Plans on an index](optimizer/index_plans.md)
 - [Inequality correlation without pairs](optimizer/inequality_correlation.md)
 - [Lookups without pairs](optimizer/lookups.md)
