@@ -86,10 +86,12 @@ class StaleStatisticsTest {
     convoy.execute("BEGIN");
     try {
       insertNewRows("1 second", "'new'", "7");
-      String query = """
+      String query =
+          """
         SELECT count(*) FROM passes a JOIN passes b ON b.passed_at BETWEEN a.passed_at - interval '2 seconds' AND a.passed_at
         WHERE a.tenant = 'new' AND a.gate = 7 AND b.tenant = 'new' AND b.gate = 7""";
-      assertThat(convoy.queryRows("EXPLAIN ANALYZE " + query)).anyMatch(line -> line.contains("bucket = bucket") || line.contains("RangeGroupJoin"));
+      assertThat(convoy.queryRows("EXPLAIN ANALYZE " + query))
+          .anyMatch(line -> line.contains("bucket = bucket") || line.contains("RangeGroupJoin"));
     } finally {
       convoy.execute("ROLLBACK");
     }

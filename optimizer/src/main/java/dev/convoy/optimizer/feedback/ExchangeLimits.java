@@ -4,14 +4,14 @@ import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.HashJoin;
-import dev.convoy.plan.node.Project;
-import dev.convoy.plan.node.Scan;
-import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Routing;
+import dev.convoy.plan.node.Scan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -65,17 +65,25 @@ public final class ExchangeLimits {
   private void visitNode(PlanNode node, Placement placement, boolean isPaired) {
     OptimizedPlan.NodeEstimate estimate = estimates.next();
     if (node instanceof Exchange exchange) {
-      limits.add(computeLimit(exchange, estimate, model.getWidth(placement), isPaired && isScan(exchange.input())));
+      limits.add(
+          computeLimit(
+              exchange, estimate, model.getWidth(placement), isPaired && isScan(exchange.input())));
     }
     node.getInputs()
         .forEach(
             input ->
                 visitNode(
-                    input, node instanceof Exchange exchange ? exchange.source() : placement, isPaired || (node instanceof HashJoin join && !join.residual().equals(Constant.TRUE))));
+                    input,
+                    node instanceof Exchange exchange ? exchange.source() : placement,
+                    isPaired
+                        || (node instanceof HashJoin join
+                            && !join.residual().equals(Constant.TRUE))));
   }
 
   private static boolean isScan(PlanNode node) {
-    return node instanceof Scan || ((node instanceof Project || node instanceof Filter) && isScan(node.getInputs().getFirst()));
+    return node instanceof Scan
+        || ((node instanceof Project || node instanceof Filter)
+            && isScan(node.getInputs().getFirst()));
   }
 
   private ExchangeLimit computeLimit(
@@ -92,7 +100,11 @@ public final class ExchangeLimits {
     }
     double harmlessRowCount = (double) minRowCount * (isHashed ? width : 1);
     if (isPairedScan) {
-      harmlessRowCount = Math.clamp(MAX_PAIRED_ROW_ERROR * estimate.rowCount(), MIN_PAIRED_ROW_FRACTION * minRowCount, harmlessRowCount);
+      harmlessRowCount =
+          Math.clamp(
+              MAX_PAIRED_ROW_ERROR * estimate.rowCount(),
+              MIN_PAIRED_ROW_FRACTION * minRowCount,
+              harmlessRowCount);
     }
     double keyFraction =
         Math.max(
@@ -102,9 +114,7 @@ public final class ExchangeLimits {
                 : 0);
     return new ExchangeLimit(
         exchange.exchangeId(),
-        (long)
-            Math.max(
-                MIN_ROW_COUNT_ERROR * estimate.rowCount(), harmlessRowCount),
+        (long) Math.max(MIN_ROW_COUNT_ERROR * estimate.rowCount(), harmlessRowCount),
         canSpread && keyFraction < 1
             ? (long) Math.max(keyFraction * estimate.rowCount(), (double) minRowCount)
             : Long.MAX_VALUE);
