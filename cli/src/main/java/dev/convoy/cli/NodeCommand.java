@@ -8,6 +8,7 @@ import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.SyncRecordLocation;
 import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.cluster.placement.InitialPlacement;
+import dev.convoy.runtime.CarrierMonitor;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.Node;
 import dev.convoy.server.NodeConfiguration;
@@ -168,6 +169,7 @@ final class NodeCommand implements Callable<Integer> {
       }
       try (var _ = pidFile == null ? null : new PidFile(pidFile).acquire()) {
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtFailure);
+        CarrierMonitor.startThread();
         Node node = startNode(configuration);
         Thread shutdownHook = new Thread(() -> stopNode(node), "shutdown");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
