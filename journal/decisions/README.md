@@ -24,6 +24,7 @@
 - [The cache](execution/aggregate_cache.md)
 - [The cache at 12,000 queries a minute](execution/cache_at_peak_load.md)
 - [The cache under a stream of changes](execution/cache_under_changes.md)
+- [Keeping a carrier thread free while the disk is slow](execution/blocked_carriers.md)
 - [Careless statements beside dashboards](execution/careless_use.md)
 - [Why careless statements delayed dashboards](execution/dashboard_stalls.md)
 - [Execution model: pull on virtual threads, one plan on every worker](execution/execution_model.md)
@@ -102,6 +103,7 @@
 - [Operating a cluster under the dashboard load](cluster/operation_under_load.md)
 - [Resharding copies the differences between row versions](cluster/resharding_from_row_versions.md)
 - [Rolling restarts and upgrades](cluster/rolling_upgrades.md)
+- [The upgrade to 0.4.0 takes one full stop](cluster/full_stop_upgrade.md)
 - [Paused and slow nodes](cluster/stalled_nodes.md)
 - [A versioned shard map](cluster/versioned_shard_map.md)
 - [Warm-up and JVM options](cluster/warm_up.md)

@@ -1,6 +1,6 @@
 # N3: --assign-cluster-id accepts a directory of another cluster
 
-Known before as N3, and reproduced by independent test. It is open.
+Known before as N3, and reproduced by independent test. It is refused since 0.4.0.
 
 **Symptom.** Two clusters of release 0.1.0 with one replica ran the same statements with other values. The first was upgraded with the second's data node, and served its rows after a warning.
 
@@ -10,8 +10,8 @@ In history A, a cluster inserts the value 1, and its data directory is then swap
 The shard's files are those of an insert of 2 in both. The metadata log has versions, positions, row counts and random registration nonces, and no shard of format 1 stores a nonce. So the metadata of A is also a possible result of B, which must be upgraded.
 Only statistics depend on values, and they may be absent or older than the last write.
 
-**Fix.** None is possible. Refusing every directory that cannot be verified would refuse the upgrade of ordinary clusters. [The decision](../../decisions/cluster/comparing_shard_logs_of_first_release.md) has the other options.
+**Fix.** No comparison can tell the two apart, and a plain refusal would prevent the upgrade of ordinary clusters. So a directory without a proof stays closed until the operator creates `origin-confirmed` in it. Before, it was served after a warning. [The decision](../../decisions/cluster/comparing_shard_logs_of_first_release.md) has the other options.
 
-**Test.** `KnownDiskIssueTest.servesForeignDirectoryOfFirstRelease` is expected to fail.
+**Test.** `ClusterIdAssignmentTest.opensAnUnprovenShardOnlyAfterConfirmation`.
 
-**Cost.** None.
+**Cost.** One more step for each data node without a metadata replica, in an upgrade from 0.1.0.

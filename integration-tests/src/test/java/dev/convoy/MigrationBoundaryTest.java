@@ -29,6 +29,7 @@ class MigrationBoundaryTest {
           "ReplicaReconciler",
           "ShardState",
           "IndexMatcher",
+          "OutdatedDefinitionTable",
           "ReplicaStore");
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.server.session.UpgradeFinalizer;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -144,6 +145,11 @@ final class AdminCommand {
                     + version
                     + ", the highest that its nodes support."
                 : "Raised the cluster version from " + previousVersion + " to " + version + ".");
+        String outdated = client.queryRows(UpgradeFinalizer.OUTDATED_QUERY).getFirst().getFirst();
+        if (outdated != null) {
+          System.out.printf(
+              "Create these definitions of an earlier release again:%n%s%n", outdated);
+        }
       }
       return 0;
     }

@@ -3,7 +3,9 @@ package dev.convoy.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cluster.NodeBuild;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.runtime.DurableFiles;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
@@ -120,8 +122,10 @@ record LocalCluster(
         stoppedNodes.add(node);
       }
     }
+    if (!stoppedNodes.isEmpty()) {
+      requireNoEarlierBuild();
+    }
     store();
-
     Map<LocalNode, Process> processes = new LinkedHashMap<>();
     Map<LocalNode, Long> logOffsets = new LinkedHashMap<>();
     for (LocalNode node : stoppedNodes) {
@@ -133,6 +137,17 @@ record LocalCluster(
       throw new IOException("every node in " + directory + " was removed from the cluster");
     }
     return members.getFirst();
+  }
+
+  /** A node of this build would only wait beside such a build. */
+  private void requireNoEarlierBuild() throws IOException {
+    for (LocalNode node : getNodes()) {
+      if (NodeDirectory.needsUpgrade(node.getDataDirectory()) && node.getState() == NodeState.UP) {
+        throw new IOException(
+            "node %d runs an earlier build, and the upgrade to release %s takes a full stop: take a backup, and run 'convoy cluster stop' and 'convoy cluster start'"
+                .formatted(node.nodeId(), NodeBuild.LOCAL_VERSION));
+      }
+    }
   }
 
   /** Returns the value of {@code --peers}. */
@@ -192,6 +207,7 @@ record LocalCluster(
   /** Restarts {@code node} as soon as the cluster serves without it, and waits until it is up. */
   void restartNode(LocalNode node, List<String> nodeOptions)
       throws IOException, InterruptedException, SQLException {
+    requireNoEarlierBuild();
     StopCheck.forNode(node.nodeId()).waitUntilSafe(node.createConnectionOptions(), START_TIMEOUT);
     stopNodes(List.of(node));
     waitUntilUp(

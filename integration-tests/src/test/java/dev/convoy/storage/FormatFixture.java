@@ -55,6 +55,7 @@ enum FormatFixture {
     PathUtils.deleteDirectory(cluster.getDataDirectory(1));
     extractDirectory("node", cluster.getDataDirectory(1));
     cluster.startNodes();
+    StoredDefinitionUpgradeTest.awaitConversion(cluster);
   }
 
   /**

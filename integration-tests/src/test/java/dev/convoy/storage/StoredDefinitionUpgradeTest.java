@@ -2,13 +2,16 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -35,17 +38,48 @@ final class StoredDefinitionUpgradeTest {
       PathUtils.copyDirectory(archive.getPath("/node"), cluster.getDataDirectory(1));
     }
     cluster.startNodes();
+    awaitConversion(cluster);
     return cluster;
   }
 
+  static void awaitConversion(TestCluster cluster) throws IOException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!readLog(cluster).contains("The stored definitions are converted")) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+      assertThat(stopwatch.elapsed())
+          .as("the time until the conversion")
+          .isLessThan(Duration.ofMinutes(1));
+    }
+  }
+
+  private static String readLog(TestCluster cluster) throws IOException {
+    return Files.readString(cluster.getDirectory().resolve("node-1.log"));
+  }
+
   @Test
-  void bindsTheReferencesOfFormat4AtFinalization() throws Exception {
+  void bindsTheReferencesOfFormat4AtTheFirstStart() throws Exception {
     try (TestCluster cluster = openArchive("format-4/unfinalized.zip");
         SqlClient client = cluster.connectAs(1, "convoy")) {
 
-      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
       List<String> definitions = FormatFixture.listDefinitions(client);
-      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
+      List<String> outdatedNames =
+          client.queryRows("SELECT schema_name || '.' || name FROM convoy.outdated_definitions");
+      assertThat(outdatedNames)
+          .containsExactlyInAnyOrder(
+              "app.drafts",
+              "other.codes",
+              "other.city",
+              "public.list_ports",
+              "other.format_code",
+              "other.list_tags",
+              "other.to_upper",
+              "other.list_lanes");
+      assertThat(readLog(cluster)).contains(outdatedNames);
+      assertThat(
+              TestCluster.runConvoy(
+                      "admin", "finalize-upgrade", "--hosts=127.0.0.1:" + cluster.getSqlPort(1))
+                  .getCheckedOutput())
+          .contains(outdatedNames);
       assertThat(FormatFixture.listDefinitions(client)).isEqualTo(definitions);
       checkUnconvertedDefinitions(client);
       // tally-6: the stored caller keeps the scalar result.
@@ -70,23 +104,19 @@ final class StoredDefinitionUpgradeTest {
     }
   }
 
-  /** The stored form of these lacks what a conversion would need. */
+  /** The stored form of these lacks what a conversion would need, so they keep their meaning. */
   private static void checkUnconvertedDefinitions(SqlClient client) throws Exception {
     client.execute(
         """
         SET search_path = other; SELECT nextval('app.shared_numbers'), nextval('shared_numbers');
         ALTER TABLE lanes DROP origin; ALTER TABLE lanes ADD origin integer DEFAULT 1""");
-    String id = client.queryValue("INSERT INTO app.drafts DEFAULT VALUES RETURNING id");
-    KnownIssues.expectFailure("design-16", () -> assertThat(id).isEqualTo("1"));
-    KnownIssues.expectFailure("conduit-2", () -> client.assertFails("22001", "TABLE codes"));
-    String origin = client.queryValue("SELECT origin FROM list_lanes()");
-    String upper = client.queryValue("SELECT to_upper('ö' COLLATE \"C.utf8\")");
-    KnownIssues.expectFailure("user-9", () -> assertThat(upper).isEqualTo("ö"));
-    KnownIssues.expectFailure(
-        "values-6", () -> client.assertFails("23514", "SELECT 'München'::city"));
-    String tag = client.queryValue("SELECT to_jsonb(t) FROM list_tags() t");
-    KnownIssues.expectFailure("values-8", () -> assertThat(tag).isEqualTo("{\"name\": \"a\"}"));
-    KnownIssues.expectFailure("conduit-3", () -> assertThat(origin).isEqualTo("1"));
+    assertThat(client.queryValue("INSERT INTO app.drafts DEFAULT VALUES RETURNING id"))
+        .isEqualTo("500");
+    assertThat(client.queryValue("TABLE codes")).isEqualTo("a");
+    assertThat(client.queryValue("SELECT origin FROM list_lanes()")).isEqualTo("2");
+    assertThat(client.queryValue("SELECT to_upper('ö' COLLATE \"C.utf8\")")).isEqualTo("Ö");
+    assertThat(client.queryValue("SELECT 'München'::city")).isEqualTo("München");
+    assertThat(client.queryValue("SELECT to_jsonb(t) FROM list_tags() t")).isEqualTo("\"a\"");
   }
 
   /** replay-4: release 0.3.0 stores SETOF a table with one column like TABLE (name text). */
@@ -100,7 +130,6 @@ final class StoredDefinitionUpgradeTest {
       client.execute("DROP SCHEMA app, other CASCADE; DROP ROLE reader");
       assertThat(client.queryValue(results)).isEqualTo(expected);
 
-      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
       client.execute(
           """
           CREATE OR REPLACE FUNCTION list_ports() RETURNS TABLE (name text) STABLE LANGUAGE sql AS 'TABLE ports';
@@ -129,7 +158,6 @@ final class StoredDefinitionUpgradeTest {
           CREATE VIEW public.new_labels AS SELECT coalesce(nullif(current_user, current_user), note) AS label FROM notes""");
       assertThat(client.queryValue(lengths)).isEqualTo("100|63");
 
-      FormatFixture.runCommand(cluster, "admin", "finalize-upgrade");
       assertThat(client.queryValue(lengths)).isEqualTo("100|63");
       FormatFixture.runCommand(cluster, "backup", "--directory=" + directory);
       client.execute("DROP TABLE notes, role_oids CASCADE; DROP ROLE clerk");

@@ -49,6 +49,7 @@ public final class Node implements AutoCloseable {
   private final WarmUp warmUp;
   private final SubscriptionService subscriptions;
   private final HttpEndpoint httpEndpoint;
+  private final Thread conversion;
 
   /** Starts the node, which is RECOVERING until it has reached its peers. */
   public Node(NodeConfiguration configuration) throws IOException {
@@ -83,9 +84,10 @@ public final class Node implements AutoCloseable {
     subscriptions =
         new SubscriptionService(
             services, transport, (role, name) -> new InternalSession(services, role, name));
+    UpgradeFinalizer finalizer = new UpgradeFinalizer(services);
     NodeActions.installHandler(
-        new SystemActions(
-            cluster, services.sessions(), new UpgradeFinalizer(services)::finalizeUpgrade));
+        new SystemActions(cluster, services.sessions(), finalizer::finalizeUpgrade));
+    conversion = Thread.ofVirtual().name("conversion").start(finalizer::completePendingConversion);
     if (credentials != null) {
       services.administratorPassword().startRefreshing();
     }
@@ -162,6 +164,7 @@ public final class Node implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    conversion.interrupt();
     subscriptions.close();
     httpEndpoint.close();
     warmUp.close();

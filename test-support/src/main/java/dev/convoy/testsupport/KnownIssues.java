@@ -8,6 +8,7 @@ import java.nio.file.Path;
 /** Marks the check of an open bug as expected to fail. */
 public final class KnownIssues {
   private static final Path README = Path.of("..", "README.md");
+  private static final Path GUARANTEES = Path.of("..", "docs", "guarantees.md");
 
   /** Asserts the correct behavior. */
   @FunctionalInterface
@@ -32,10 +33,10 @@ public final class KnownIssues {
         bugId + " no longer shows: make its test a regular one, and remove it from the README");
   }
 
-  /** Fails unless the README has {@code bugId} as a code span. */
+  /** Fails unless the README, or a limit of the guarantees, has {@code bugId} as a code span. */
   public static void assertDocumented(String bugId) {
     try {
-      if (!Files.readString(README).contains("`" + bugId + "`")) {
+      if (!(Files.readString(README) + Files.readString(GUARANTEES)).contains("`" + bugId + "`")) {
         throw new AssertionError("the README's known issues do not name `" + bugId + "`");
       }
     } catch (IOException failure) {

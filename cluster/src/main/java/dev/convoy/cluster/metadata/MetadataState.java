@@ -240,6 +240,7 @@ public final class MetadataState implements ReplicatedState {
 
   /** Converts the state to the formats of {@code version}, unless it already has them. */
   private void raiseClusterVersion(ClusterVersion version) {
+    ClusterVersion previousVersion = clusterVersion;
     if (!clusterVersion.isAtLeast(version)) {
       clusterVersion = version.requireKnown();
       catalog.setClusterVersion(clusterVersion);
@@ -248,6 +249,16 @@ public final class MetadataState implements ReplicatedState {
       catalog.replaceContents(legacy.catalog().convertContents(), index);
       legacy.resumeLosses(losses, lineage.hasAcceptedLoss());
       legacy = null;
+    }
+    // A new cluster has no commit, and so no definition.
+    if (!previousVersion.isAtLeast(version)
+        && version.isAtLeast(ClusterVersion.V6)
+        && commitLog.getVersion() > 0) {
+      catalog.replaceContents(
+          catalog
+              .getSchema()
+              .withEntry(CatalogMap.PENDING_CONVERSIONS.createEntry(version, previousVersion)),
+          index);
     }
   }
 

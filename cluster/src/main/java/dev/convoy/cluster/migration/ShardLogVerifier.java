@@ -30,11 +30,12 @@ import org.slf4j.LoggerFactory;
 /**
  * A directory of format 1 without a metadata replica stores nothing that identifies its cluster. So
  * its replicas stay closed until their logs have been compared with the commit log and with those
- * of the other members.
+ * of the other members. If those prove nothing, the operator must confirm its origin.
  */
 public final class ShardLogVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLogVerifier.class);
   private static final String FILE_NAME = "log-fingerprints";
+  private static final String CONFIRMATION_FILE_NAME = "origin-confirmed";
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Endpoint<ReadRequest, ShardLogs> READ_LOGS =
@@ -128,16 +129,16 @@ public final class ShardLogVerifier {
                   .formatted(missingIds));
       return false;
     }
+    Path confirmation = dataDirectory.resolve(CONFIRMATION_FILE_NAME);
     ShardLogs verified = new ShardLogs(localLogs.logs(), null, true);
     try {
       if (localLogs.isProvenBy(replies.values())) {
         OriginalDirectory.deleteCopy(dataDirectory);
-      } else {
-        LOG.warn(
-            "The shard logs in {} agree with this cluster, but store no proof that they belong to"
-                + " it. {} keeps the directory as it was. Delete it once you have checked the data",
-            dataDirectory,
-            OriginalDirectory.getPath(dataDirectory));
+      } else if (Files.notExists(confirmation)) {
+        logReason(
+            "their logs agree with this cluster, but release 0.1.0 stored no proof that they belong to it. If this node ran with this directory in this cluster, create the file "
+                + confirmation);
+        return false;
       }
       DurableFiles.writeFile(file, RecordCodec.encode(verified));
     } catch (IOException e) {

@@ -124,12 +124,22 @@ public final class ClusterNode implements Cluster {
             nodeId,
             config.clusterIdAssignment(),
             transport.getAdmission()::getTable);
-    logVerifier = new ShardLogVerifier(config.dataDirectory(), transport);
+
     Evidence evidence = directory.readEvidence();
     ProcessTable savedProcesses = directory.readProcesses(evidence.knowledge().clusterId());
     transport.getAdmission().open(savedProcesses);
-    topology =
-        new TopologyCache(transport, directory.readTopology().orElse(seed), config.initialNodes());
+    Topology savedTopology = directory.readTopology().orElse(seed);
+    UpgradeBarrier barrier =
+        new UpgradeBarrier(config, transport, savedTopology, evidence.knowledge().retiredIds());
+    try {
+      barrier.awaitMembers(directory.getFormatVersion());
+      directory.prepareFiles();
+    } catch (IOException | RuntimeException failure) {
+      directory.close();
+      throw failure;
+    }
+    logVerifier = new ShardLogVerifier(config.dataDirectory(), transport);
+    topology = new TopologyCache(transport, savedTopology, config.initialNodes());
     leaders = new LeaderClient(transport, this::listCandidateIds);
     exchange =
         new PeerStateExchange(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
@@ -255,7 +265,10 @@ public final class ClusterNode implements Cluster {
     return known.hasGroup(groupId) ? known.getGroup(groupId).listHostIds() : List.of(nodeId);
   }
 
-  /** Starts a node, which recovers in the background. The caller closes {@code transport} later. */
+  /**
+   * Starts a node, which recovers in the background. Blocks at the {@link UpgradeBarrier}. The
+   * caller closes {@code transport} later.
+   */
   public static ClusterNode start(
       ClusterConfig config,
       Transport transport,

@@ -57,11 +57,17 @@ public final class NodeDirectory implements AutoCloseable {
   private long savedClusterId;
   private Identity identity;
   private final ClusterVersion openedFormatVersion;
+  private final long openedClusterId;
+
+  /** Null unless the directory has data and no cluster id. */
+  private final @Nullable DirectoryFingerprint fingerprint;
+
   private volatile Evidence savedEvidence = Evidence.NONE;
 
   @Tag("Identity")
   private record Identity(int formatVersion, int nodeId) {}
 
+  /** Locks and checks {@code directory}. Only {@link #prepareFiles} changes its data. */
   NodeDirectory(
       Path directory,
       int nodeId,
@@ -76,49 +82,69 @@ public final class NodeDirectory implements AutoCloseable {
         throw new IOException("another process is using it");
       }
       identity =
-          checkIdentity(new Identity(ClusterVersion.MIN_SUPPORTED.number(), nodeId), assignment);
+          readIdentity(directory.resolve(IDENTITY_FILE))
+              .orElse(new Identity(ClusterVersion.MIN_SUPPORTED.number(), nodeId));
+      checkIdentity(identity, nodeId);
       openedFormatVersion =
           new ClusterVersion(
-              readIdentity(directory.resolve(PREVIOUS_IDENTITY_FILE))
-                  .orElse(identity)
-                  .formatVersion());
+              Math.min(
+                  identity.formatVersion(),
+                  readIdentity(directory.resolve(PREVIOUS_IDENTITY_FILE))
+                      .orElse(identity)
+                      .formatVersion()));
+      fingerprint = readClusterId(directory) == 0 ? readFingerprint(directory).orElse(null) : null;
+      openedClusterId = resolveClusterId(assignment);
     } catch (IOException | OverlappingFileLockException e) {
       lockChannel.close();
       throw new IOException(Objects.requireNonNullElse(e.getMessage(), "it is already open"), e);
     }
   }
 
-  private Identity checkIdentity(Identity expected, @Nullable ClusterIdAssignment assignment)
-      throws IOException {
-    Path file = directory.resolve(IDENTITY_FILE);
-    Optional<Identity> found = readIdentity(file);
-    if (found.isPresent() && found.get().formatVersion() > ClusterVersion.LATEST.number()) {
+  private static void checkIdentity(Identity found, int nodeId) throws IOException {
+    if (found.formatVersion() > ClusterVersion.LATEST.number()) {
       throw new IOException(
           "it has format version "
-              + found.get().formatVersion()
+              + found.formatVersion()
               + ", and this release reads versions up to "
               + ClusterVersion.LATEST.number());
     }
-    if (found.isPresent() && found.get().nodeId() != expected.nodeId()) {
-      throw new IOException(
-          "it belongs to node " + found.get().nodeId() + ", not to node " + expected.nodeId());
+    if (found.nodeId() != nodeId) {
+      throw new IOException("it belongs to node " + found.nodeId() + ", not to node " + nodeId);
     }
-    saveClusterId(resolveClusterId(assignment));
-    if (found.isPresent()) {
-      if (found.get().formatVersion() >= expected.formatVersion()) {
-        return found.get();
-      }
-      if (found.get().formatVersion() < ClusterVersion.V4.number()) {
-        UnsendableEntries.removeFrom(getReplicaDirectory(), expected.nodeId());
+  }
+
+  /** Returns whether only a full stop can upgrade {@code directory}. Its node may be running. */
+  public static boolean needsUpgrade(Path directory) throws IOException {
+    return readIdentity(directory.resolve(IDENTITY_FILE))
+        .filter(found -> found.formatVersion() < ClusterVersion.MIN_SUPPORTED.number())
+        .isPresent();
+  }
+
+  /**
+   * Gives the directory its ids and a supported format, after which an earlier build refuses it.
+   * The identity is written last, so the next start repeats an interrupted conversion.
+   */
+  synchronized void prepareFiles() throws IOException {
+    if (fingerprint != null) {
+      ShardLogVerifier.saveFingerprints(
+          directory, getReplicaDirectory(), fingerprint.hasMetadata());
+    }
+    saveClusterId(openedClusterId);
+    Path file = directory.resolve(IDENTITY_FILE);
+    if (Files.notExists(file)) {
+      SuccessorFiles.convertFiles(getReplicaDirectory());
+    } else if (getFormatVersion().isAtLeast(ClusterVersion.MIN_SUPPORTED)) {
+      return;
+    } else {
+      if (!getFormatVersion().isAtLeast(ClusterVersion.V4)) {
+        UnsendableEntries.removeFrom(getReplicaDirectory(), identity.nodeId());
+        SuccessorFiles.convertFiles(getReplicaDirectory());
       }
       DurableFiles.writeFile(
-          directory.resolve(PREVIOUS_IDENTITY_FILE), RecordCodec.encode(found.get()));
+          directory.resolve(PREVIOUS_IDENTITY_FILE), RecordCodec.encode(identity));
     }
-    if (found.isEmpty() || found.get().formatVersion() < ClusterVersion.V4.number()) {
-      SuccessorFiles.convertFiles(getReplicaDirectory());
-    }
-    DurableFiles.writeFile(file, RecordCodec.encode(expected));
-    return expected;
+    identity = new Identity(ClusterVersion.MIN_SUPPORTED.number(), identity.nodeId());
+    DurableFiles.writeFile(file, RecordCodec.encode(identity));
   }
 
   private static Optional<Identity> readIdentity(Path file) throws IOException {
@@ -163,13 +189,7 @@ public final class NodeDirectory implements AutoCloseable {
   private long resolveClusterId(@Nullable ClusterIdAssignment assignment) throws IOException {
     long clusterId = readClusterId(directory);
     if (clusterId == 0) {
-      Optional<DirectoryFingerprint> fingerprint = readFingerprint(directory);
-      if (fingerprint.isPresent()) {
-        clusterId = fingerprint.get().resolveClusterId(assignment);
-        ShardLogVerifier.saveFingerprints(
-            directory, getReplicaDirectory(), fingerprint.get().hasMetadata());
-      }
-      return clusterId;
+      return fingerprint == null ? 0 : fingerprint.resolveClusterId(assignment);
     }
     if (assignment != null && assignment.clusterId() != clusterId) {
       throw new IOException(
@@ -259,7 +279,7 @@ public final class NodeDirectory implements AutoCloseable {
   }
 
   Evidence readEvidence() throws IOException {
-    return readEvidence(directory).withClusterId(savedClusterId);
+    return readEvidence(directory).withClusterId(openedClusterId);
   }
 
   private static Evidence readEvidence(Path directory) throws IOException {

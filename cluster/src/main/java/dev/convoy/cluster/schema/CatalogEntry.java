@@ -8,6 +8,7 @@ import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,10 @@ public sealed interface CatalogEntry {
       return 0;
     }
   }
+
+  @Tag("PendingConversion")
+  record PendingConversion(ClusterVersion key, @Nullable ClusterVersion value)
+      implements CatalogEntry {}
 
   @Tag("ShardLoss")
   record ShardLoss(Integer key, @Nullable PendingLoss value) implements CatalogEntry {}

@@ -7,6 +7,7 @@ import dev.convoy.cluster.access.DefaultPrivilegeScope;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,6 +95,13 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   /** The shard ids of {@link DamagedCopies}, by table id. */
   public static final CatalogMap<Long, List<Integer>> DAMAGED_COPIES =
       new CatalogMap<>(CatalogEntry.DamagedShards.class, CatalogEntry.DamagedShards::new);
+
+  /**
+   * The previous cluster version, by each version that the stored definitions have yet to be
+   * converted to.
+   */
+  public static final CatalogMap<ClusterVersion, ClusterVersion> PENDING_CONVERSIONS =
+      new CatalogMap<>(CatalogEntry.PendingConversion.class, CatalogEntry.PendingConversion::new);
 
   /** By shard id. */
   public static final CatalogMap<Integer, PendingLoss> PENDING_LOSSES =

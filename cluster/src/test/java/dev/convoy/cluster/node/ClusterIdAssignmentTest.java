@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,7 +57,7 @@ final class ClusterIdAssignmentTest {
     cluster.assignClusterId(
         NodeDirectory.chooseAssignment(List.of(cluster.getDirectory(1))).orElseThrow());
 
-    cluster.start(4, 3, 2, 1);
+    cluster.startConcurrently(4, 3, 2, 1);
     TestCluster.waitUntil("node 1 is up", () -> cluster.getNode(1).getState() == NodeState.UP);
     Thread.sleep(Duration.ofSeconds(3));
 
@@ -75,12 +76,38 @@ final class ClusterIdAssignmentTest {
     assertOriginalIsKept(own, 2);
   }
 
+  /** N3: the data node is of a cluster that ran the same statements with the balance 2. */
+  @Test
+  void opensAnUnprovenShardOnlyAfterConfirmation() throws Exception {
+    cluster =
+        new TestCluster(directory, 2, 1, 1, Duration.ofHours(1), TestCluster::listSeparateRoles);
+    cluster.stop(1, 2);
+    cluster.clearSharedMemory(1);
+    cluster.eraseDisk(1);
+    cluster.eraseDisk(2);
+    StoredFormatTest.extractFixture("mixed-nodes-319dbab", directory);
+    cluster.assignClusterId(
+        NodeDirectory.chooseAssignment(List.of(cluster.getDirectory(1))).orElseThrow());
+    cluster.startConcurrently(1, 2);
+    TestCluster.waitUntil("node 1 is up", () -> cluster.getNode(1).getState() == NodeState.UP);
+    Thread.sleep(Duration.ofSeconds(3));
+
+    assertThat(cluster.getNode(2).getMetrics()).containsEntry("convoy_replicas", 0L);
+    confirmOrigin(2);
+    cluster.waitUntilUp();
+  }
+
   private void installDirectories(Path source, int... nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
       FileUtils.deleteDirectory(cluster.getDirectory(nodeId).toFile());
       FileUtils.copyDirectory(
           source.resolve("node" + nodeId).toFile(), cluster.getDirectory(nodeId).toFile());
+      confirmOrigin(nodeId);
     }
+  }
+
+  private void confirmOrigin(int nodeId) throws IOException {
+    Files.createFile(cluster.getDirectory(nodeId).resolve("origin-confirmed"));
   }
 
   private void assertOriginalIsKept(Path source, int nodeId) throws IOException {

@@ -173,6 +173,7 @@ final class FirstReleaseDirectoryTest {
       throws IOException {
     try (NodeDirectory files =
         new NodeDirectory(dataDirectory, 1, assignment, () -> ProcessTable.EMPTY)) {
+      files.prepareFiles();
       return files.readEvidence().knowledge().clusterId();
     }
   }

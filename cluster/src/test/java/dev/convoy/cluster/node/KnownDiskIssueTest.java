@@ -5,13 +5,9 @@ import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.convoy.cluster.Snapshot;
-import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,32 +75,6 @@ final class KnownDiskIssueTest {
       Map<Long, Long> rows = accounts.read(2);
 
       KnownIssues.expectFailure("N2", () -> assertThat(rows).hasSize(ROW_COUNT));
-    }
-  }
-
-  /**
-   * Release 0.1.0 wrote the fixture, in two clusters that ran the same statements with a balance of
-   * 1 and 2. Node 2 is from the second, and has compacted the entries that the commit log names.
-   */
-  @Test
-  void servesForeignDirectoryOfFirstRelease() throws Exception {
-    try (TestCluster cluster =
-        new TestCluster(directory, 2, 1, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
-      cluster.stop(1, 2);
-      cluster.clearSharedMemory(1);
-      cluster.eraseDisk(1);
-      cluster.eraseDisk(2);
-      StoredFormatTest.extractFixture("mixed-nodes-319dbab", directory);
-      cluster.assignClusterId(
-          NodeDirectory.chooseAssignment(List.of(cluster.getDirectory(1))).orElseThrow());
-      cluster.start(1, 2);
-      cluster.waitUntilUp();
-      try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
-        TableDescriptor table = snapshot.getCatalog().findTable("public", "accounts").orElseThrow();
-        Map<Long, Long> rows = new Accounts(cluster, table).read(snapshot);
-
-        KnownIssues.expectFailure("N3", () -> assertThat(rows).doesNotContainValue(2L));
-      }
     }
   }
 }

@@ -25,7 +25,17 @@ final class NodeDirectoryTest {
     writeIdentity(new Identity(1, 7));
     assertThatThrownBy(() -> openDirectory(8)).hasMessageContaining("node 7");
     assertThat(readIdentity()).isEqualTo(new Identity(1, 7));
-    openDirectory(7).close();
+    try (NodeDirectory files = openDirectory(7)) {
+      assertThat(readIdentity()).isEqualTo(new Identity(1, 7));
+      files.prepareFiles();
+    }
+    try (NodeDirectory files = openDirectory(7)) {
+      assertThat(files.getOpenedFormatVersion().number()).isEqualTo(1);
+      files.completeUpgrade();
+    }
+    try (NodeDirectory files = openDirectory(7)) {
+      assertThat(files.getOpenedFormatVersion()).isEqualTo(ClusterVersion.MIN_SUPPORTED);
+    }
     assertThat(readIdentity()).isEqualTo(new Identity(ClusterVersion.MIN_SUPPORTED.number(), 7));
   }
 

@@ -51,12 +51,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -176,6 +178,16 @@ final class TestCluster implements AutoCloseable {
     for (int nodeId : nodeIds) {
       FileUtils.deleteDirectory(getSharedMemoryDirectory(nodeId).toFile());
     }
+  }
+
+  /** For directories of an earlier format, whose nodes wait for each other. */
+  void startConcurrently(int... nodeIds) {
+    Arrays.stream(nodeIds).mapToObj(this::startInBackground).toList().forEach(Futures::await);
+  }
+
+  CompletableFuture<Void> startInBackground(int nodeId) {
+    return CompletableFuture.runAsync(
+        () -> start(nodeId), task -> Thread.ofPlatform().daemon().start(task));
   }
 
   /** Starts stopped nodes, or new nodes that join. */

@@ -37,6 +37,7 @@ public final class ReferenceConverter {
   private final List<SearchPath> pathsOfAllSchemas;
 
   private final Map<String, String> convertedTexts = new HashMap<>();
+  private boolean hasAmbiguousText;
 
   public ReferenceConverter(
       Catalog catalog, Function<SearchPath, SqlFunctionProvider> functionsFactory) {
@@ -49,6 +50,7 @@ public final class ReferenceConverter {
 
   public RelationDescriptor convertObject(RelationDescriptor object) {
     convertedTexts.clear();
+    hasAmbiguousText = false;
     object.findQuery().ifPresent(this::convertQuery);
     switch (object) {
       case RelationDescriptor.Table table -> convertTable(table);
@@ -68,6 +70,12 @@ public final class ReferenceConverter {
     return new DefinitionRewriter(
             UnaryOperator.identity(), sql -> convertedTexts.getOrDefault(sql, sql))
         .rewriteObject(object);
+  }
+
+  /** Returns whether a text of {@code object} depends on the search path of its user. */
+  boolean dependsOnSearchPath(RelationDescriptor object) {
+    var _ = convertObject(object);
+    return hasAmbiguousText;
   }
 
   private void convertTable(RelationDescriptor.Table table) {
@@ -158,6 +166,7 @@ public final class ReferenceConverter {
                         }))
             .distinct()
             .toList();
+    hasAmbiguousText |= results.size() > 1;
     // Two parts of a definition can have one text, and read its literals differently.
     convertedTexts.merge(
         sql,

@@ -57,6 +57,7 @@ final class ConvoyTables {
             .addColumn("definition", TEXT, Definition::sql)
             .addColumn("schema_name", TEXT, Definition::schema),
         createLossTable(),
+        OutdatedDefinitionTable.createTable(SCHEMA),
         createHorizonTable());
   }
 

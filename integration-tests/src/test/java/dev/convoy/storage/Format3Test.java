@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opens the data directory in which release 0.2.0 ran format-3/catalog-types.sql. */
-final class KnownUpgradeIssueTest {
+final class Format3Test {
   private static TestCluster cluster;
   private static SqlClient client;
 
@@ -37,7 +36,7 @@ final class KnownUpgradeIssueTest {
     List<String> oids = client.queryRows("SELECT oid FROM pg_roles WHERE rolname = 'clerk'");
     assertThat(oids).hasSize(1);
 
-    KnownIssues.expectFailure("N14", () -> assertThat(oids).containsExactly(storedOid));
+    assertThat(oids).doesNotContain(storedOid);
   }
 
   @Test
