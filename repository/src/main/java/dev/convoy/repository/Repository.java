@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -30,6 +31,7 @@ import java.util.zip.GZIPOutputStream;
 public final class Repository implements AutoCloseable {
   private static final String FORMAT_KEY = "format";
   private static final String FORMAT_TEXT = "Convoy backup repository, format 1\n";
+  private static final String PROBE_KEY = "probe";
   private static final int HASH_LENGTH = 64;
 
   private final String uri;
@@ -52,13 +54,26 @@ public final class Repository implements AutoCloseable {
     }
   }
 
-  /** Creates a repository, unless it exists. */
+  /** Creates a repository, unless it exists, and checks that backups can rely on its store. */
   public static void initialize(StoreLocation location) {
     try (Repository repository = new Repository(location.uri(), location.openStore())) {
       if (repository.store.readObject(FORMAT_KEY).isEmpty()) {
         var _ = repository.store.tryCreateObject(FORMAT_KEY, FORMAT_TEXT.getBytes(UTF_8));
       }
       repository.checkFormat();
+      repository.checkExclusiveCreation();
+    }
+  }
+
+  /** Two concurrent backups would take one number in a store that overwrites on creation. */
+  void checkExclusiveCreation() {
+    var _ = store.tryCreateObject(PROBE_KEY, new byte[0]);
+    // A store takes the creation of equal bytes for a repeated request.
+    if (store.tryCreateObject(PROBE_KEY, UUID.randomUUID().toString().getBytes(UTF_8))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s has overwritten its object \"%s\" despite If-None-Match, so backups could overwrite each other; use a server that supports conditional writes"
+              .formatted(uri, PROBE_KEY));
     }
   }
 

@@ -154,6 +154,23 @@ class RepositoryTest {
   }
 
   @Test
+  void refusesAStoreThatOverwritesOnCreation() {
+    repository.checkExclusiveCreation();
+    repository.checkExclusiveCreation();
+    ObjectStore overwriting =
+        new MemoryStore(() -> {}) {
+          @Override
+          public boolean tryCreateObject(String key, byte[] bytes) {
+            writeObject(key, bytes);
+            return true;
+          }
+        };
+    assertThatThrownBy(new Repository("memory", overwriting)::checkExclusiveCreation)
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining("If-None-Match");
+  }
+
+  @Test
   void keepsEveryListedBackupIntactThroughCrashesAndOverlappingOperations() {
     for (int seed = 0; seed < 100; seed++) {
       objects.clear();
