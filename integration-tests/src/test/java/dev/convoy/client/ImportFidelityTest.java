@@ -139,6 +139,14 @@ class ImportFidelityTest {
         "id,balance\\n1,5.00\\n2,(17.25) | line 3, column balance, value \"(17.25)\": a number must have",
         "id,balance\\n1,5-\\n2,17.25- | or use --text balance",
         "id,balance\\n1,\u22125\\n2,\uFF11\uFF0E\uFF15 | or use --text balance",
+        "id,weight\\n1,12.5 kg\\n2,7 | line 2, column weight, value \"12.5 kg\": the numbers have a unit",
+        "id;share\\n1;12,5%\\n2;7% | or use --text share",
+        "order_id,city | has no rows, so the types of its columns are unknown",
+        "id,day\\n1,25/12/2026\\n2,12/25/2026 | --date-order",
+        "id;price\\n1;12,5\\n2;1,480.25 | --decimal-comma",
+        "id;price\\n1;1,480\\n2;7 | --decimal-comma",
+        "id\tprice\\n1\t1.480\\n2\t12,5 | --decimal-comma",
+        "id,stops\\n1,\"1,2\" | --decimal-comma",
         "id,due_on\\n1,46054 | serial numbers of dates"
       })
   void refusesAnUnclearFileForANewTable(String content, String expectedMessage) throws Exception {
@@ -146,6 +154,24 @@ class ImportFidelityTest {
     assertThat(result.output()).contains(expectedMessage);
     assertThat(result.exitStatus()).isEqualTo(1);
     client.assertFails("42P01", "TABLE fidelity");
+  }
+
+  @Test
+  void readsEachColumnByTheConventionThatItsValuesProve() throws Exception {
+    List<String> files =
+        List.of(
+            """
+            sent;due;weight;price;seat
+            01/02/2026;01/02/2026 10:00;1.480;1,480;12A
+            25/12/2026;12/25/2026 10:00;12,5;1,480.25;3B
+            """);
+    importFiles(files).getCheckedOutput();
+    importFiles(files).getCheckedOutput();
+    assertThat(
+            client.queryRows("SELECT *, count(*) FROM fidelity GROUP BY 1, 2, 3, 4, 5 ORDER BY 1"))
+        .containsExactly(
+            "2026-02-01|2026-01-02 10:00:00|1480.0|1480.00|12A|2",
+            "2026-12-25|2026-12-25 10:00:00|12.5|1480.25|3B|2");
   }
 
   @Test

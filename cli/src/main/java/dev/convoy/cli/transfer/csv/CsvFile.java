@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cli.transfer.client.ProgressBar;
 import dev.convoy.cli.transfer.table.CopyRowWriter;
-import dev.convoy.cli.transfer.table.DateNormalizer;
 import dev.convoy.cli.transfer.table.TableColumn;
 import dev.convoy.cli.transfer.table.TableFile;
 import dev.convoy.cli.transfer.table.TypeInference;
@@ -32,6 +31,7 @@ public final class CsvFile implements TableFile {
   private final CsvOptions options;
   private final ValueOptions valueOptions;
   private @Nullable CsvHeader header;
+  private @Nullable ValueConverter converter;
 
   /** Whether the header was chosen by its width, and not by the names of a table. */
   private boolean namesNewTable;
@@ -90,6 +90,7 @@ public final class CsvFile implements TableFile {
     }
     CsvHeader found = requireNonNull(header);
     if (options.hasNoHeader) {
+      converter = createConverter(tableColumns.size());
       return tableColumns;
     }
     found.checkPrecedingRows(CsvHeader.Evidence.TABLE_NAMES);
@@ -100,7 +101,19 @@ public final class CsvFile implements TableFile {
               + found.row().line()
               + "; the lines above it are ignored");
     }
-    return TableColumn.resolveNames(tableColumns, found.row().getNames(), ignoresExtraColumns);
+    List<TableColumn> columns =
+        TableColumn.resolveNames(tableColumns, found.row().getNames(), ignoresExtraColumns);
+    converter = createConverter(columns.size());
+    return columns;
+  }
+
+  private ValueConverter createConverter(int fieldCount) {
+    return new ValueConverter(
+        options,
+        valueOptions,
+        requireNonNull(header).delimiter(),
+        fieldCount,
+        consumer -> readValues(fieldCount, consumer));
   }
 
   private CsvHeader findHeaderOfTable(List<TableColumn> tableColumns) throws IOException {
@@ -134,40 +147,32 @@ public final class CsvFile implements TableFile {
   @Override
   public List<TypeInference> inferTypes(List<TableColumn> columns) throws IOException {
     List<TypeInference> inferences = columns.stream().map(_ -> new TypeInference()).toList();
-    try (CsvRecords records = openRecords(input -> input)) {
-      for (CsvRecords.Row row = readDataRow(records, columns.size());
-          row != null;
-          row = readDataRow(records, columns.size())) {
-        for (int index = 0; index < columns.size(); index++) {
-          String field = row.fields()[index];
-          if (field != null && !field.isBlank() && inferences.get(index).needsValues()) {
-            String text = field.strip();
-            inferences
-                .get(index)
-                .addValue(
-                    text, normalizeUntypedValue(text), path, row.line(), columns.get(index).name());
+    readValues(
+        columns.size(),
+        (index, text, line) -> {
+          TypeInference inference = inferences.get(index);
+          if (inference.needsValues()) {
+            String value = requireNonNull(converter).normalizeUntypedValue(text, index);
+            inference.addValue(text, value, path, line, columns.get(index).name());
           }
-        }
-      }
-    }
+        });
     return inferences;
   }
 
-  /**
-   * An ambiguous value counts as a number or a date, so that loading it names the option that is
-   * needed.
-   */
-  private String normalizeUntypedValue(String value) {
-    boolean isDate = DateNormalizer.isYearLastDate(value);
-    try {
-      if (isDate) {
-        return DateNormalizer.normalizeDate(value, valueOptions.dateOrder).toString();
+  /** Passes each value that is not blank to {@code consumer}, without its outer spaces. */
+  private void readValues(int fieldCount, ValueConverter.ValueConsumer consumer)
+      throws IOException {
+    try (CsvRecords records = openRecords(input -> input)) {
+      for (CsvRecords.Row row = readDataRow(records, fieldCount);
+          row != null;
+          row = readDataRow(records, fieldCount)) {
+        for (int index = 0; index < fieldCount; index++) {
+          String field = row.fields()[index];
+          if (field != null && !field.isBlank()) {
+            consumer.acceptValue(index, field.strip(), row.line());
+          }
+        }
       }
-      return CsvOptions.isNumberWithComma(value)
-          ? options.normalizeNumber(value, isPointAmbiguous())
-          : value;
-    } catch (IllegalArgumentException _) {
-      return isDate ? "2000-01-01" : "0.5";
     }
   }
 
@@ -192,7 +197,9 @@ public final class CsvFile implements TableFile {
       List<TableColumn> columns, CopyRowWriter writer, UnaryOperator<InputStream> tracker)
       throws IOException {
     List<Function<String, @Nullable String>> converters =
-        columns.stream().map(this::createConverter).toList();
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> requireNonNull(converter).createConverter(columns.get(index), index))
+            .toList();
     @Nullable String[] values = new String[columns.size()];
     try (CsvRecords records = openRecords(tracker)) {
       for (CsvRecords.Row row = readDataRow(records, values.length);
@@ -231,32 +238,6 @@ public final class CsvFile implements TableFile {
                     "".equals(row.fields()[index])
                         && !columns.get(index).isString()
                         && !columns.get(index).labels().contains(""));
-  }
-
-  private Function<String, @Nullable String> createConverter(TableColumn column) {
-    if (column.isString()) {
-      return valueOptions.createConverter(column);
-    }
-    if (!column.labels().isEmpty()) {
-      return value ->
-          column.labels().contains(value) ? value : value.isBlank() ? null : value.strip();
-    }
-    if (column.type().equals("json")) {
-      return value -> value.isBlank() ? null : value;
-    }
-    boolean isPointAmbiguous = isPointAmbiguous();
-    UnaryOperator<String> normalizer =
-        column.isInteger()
-            ? options::normalizeInteger
-            : column.isNumber()
-                ? value -> options.normalizeNumber(value, isPointAmbiguous)
-                : value -> value;
-    UnaryOperator<String> converter = valueOptions.createConverter(column);
-    return value -> value.isBlank() ? null : converter.apply(normalizer.apply(value.strip()));
-  }
-
-  private boolean isPointAmbiguous() {
-    return requireNonNull(header).delimiter().startsWith(";");
   }
 
   private CsvRecords openRecords(UnaryOperator<InputStream> tracker) throws IOException {

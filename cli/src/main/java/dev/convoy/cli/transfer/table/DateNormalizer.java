@@ -48,6 +48,17 @@ public final class DateNormalizer {
     return matcher.matches() && !matcher.group("separator").isBlank();
   }
 
+  /**
+   * Returns false if {@code order} would give {@code value} a month above 12. A date with dots has
+   * an order of its own, and so says nothing about the others.
+   */
+  public static boolean canRead(String value, DateOrder order) {
+    Matcher matcher = YEAR_LAST_DATE.matcher(value);
+    return !matcher.matches()
+        || matcher.group("separator").startsWith(".")
+        || Integer.parseInt(matcher.group(order == DateOrder.MDY ? "first" : "second")) <= 12;
+  }
+
   /** With dots and without an {@code order}, the day comes first. */
   public static DateTime normalizeDate(String value, @Nullable DateOrder order) {
     Matcher matcher = UNAMBIGUOUS_DATE.matcher(value);
@@ -62,7 +73,7 @@ public final class DateNormalizer {
       throw new IllegalArgumentException("the year has two digits; write it with four");
     }
     if (order == null && !matcher.group("separator").startsWith(".")) {
-      throw new IllegalArgumentException(
+      throw new AmbiguousValueException(
           "the order of day and month is unclear; use --date-order dmy or --date-order mdy");
     }
     boolean isMonthFirst = order == DateOrder.MDY;

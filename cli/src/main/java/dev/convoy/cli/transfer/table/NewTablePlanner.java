@@ -55,11 +55,11 @@ public record NewTablePlanner(
     }
     Map<TableColumn, TableColumn> typedColumns = new LinkedHashMap<>();
     for (TableColumn column : untypedColumns) {
-      boolean isText =
-          textColumnNames.stream().map(TableColumn::createName).anyMatch(column.name()::equals);
       typedColumns.put(
           column,
-          isText ? column : requireNonNull(combined.get(column)).createColumn(column.name()));
+          isDeclaredText(column)
+              ? column
+              : requireNonNull(combined.get(column)).createColumn(column.name()));
     }
     matches.forEach(
         (file, matched) ->
@@ -69,7 +69,17 @@ public record NewTablePlanner(
                     .map(column -> typedColumns.getOrDefault(column, column))
                     .toList()));
     processFiles(files, file -> file.checkInferredColumns(requireNonNull(columnsByFile.get(file))));
+    if (combined.values().stream().noneMatch(TypeInference::hasEvidence)
+        && !untypedColumns.stream().allMatch(this::isDeclaredText)) {
+      throw new IllegalArgumentException(
+          files.getFirst().path()
+              + " has no rows, so the types of its columns are unknown; create the table first, or add a file with rows");
+    }
     return List.copyOf(typedColumns.values());
+  }
+
+  private boolean isDeclaredText(TableColumn column) {
+    return textColumnNames.stream().map(TableColumn::createName).anyMatch(column.name()::equals);
   }
 
   private void processFiles(List<TableFile> files, FileAction action)

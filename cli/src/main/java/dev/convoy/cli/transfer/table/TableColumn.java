@@ -148,7 +148,7 @@ public record TableColumn(String name, String type, String constraints, Set<Stri
     return hasType("smallint|integer|bigint|numeric|real|double precision");
   }
 
-  boolean isDateOrTimestamp() {
+  public boolean isDateOrTimestamp() {
     return hasType("date|timestamp|timestamptz");
   }
 

@@ -71,6 +71,11 @@ public final class TypeInference {
     UNSIGNED_DIGITS("\\+?\\d+"),
     IP_ADDRESS("([12]?\\d?\\d\\.){3}[12]?\\d?\\d"),
     CURRENCY("[+-]?\\p{Sc}\\h?[+-]?\\d[\\d.,]*|[+-]?\\d[\\d.,]*\\h?\\p{Sc}"),
+    /**
+     * A number, alone or before a unit. Without a space, only a usual unit is no part of a code.
+     */
+    QUANTITY(
+        "[+-]?\\d[\\d.,]*(\\h[\\p{L}°][\\p{L}\\p{No}\\d/]{0,11}\\.?|\\h?%|°[CF]?|[kmµ]?g|lbs?|oz|[kcm]?m|mi|ft|ml|k?Wh?|min|ms|[hs]|[kMGT]i?B|pcs)?"),
     /** The days since 1900 of the years 1982 to 2064. */
     DATE_SERIAL("[345]\\d{4}(\\.\\d+)?");
 
@@ -89,6 +94,7 @@ public final class TypeInference {
   private boolean hasCode;
   private boolean areUntypedValuesNumbers = true;
   private boolean hasTelephoneNumber;
+  private boolean hasUnit;
   private String firstLocation = "";
   private String firstUntypedLocation = "";
 
@@ -127,6 +133,7 @@ public final class TypeInference {
     if (!candidates.isEmpty() || isTyped(value)) {
       typedCount++;
     } else {
+      hasUnit |= !PLAIN_DIGITS.matcher(text.replace(',', '.')).matches();
       hasCode = CODE.matcher(value).matches();
       areUntypedValuesNumbers &=
           FORMATTED_NUMBER.matcher(value).matches() && !PLAIN_DIGITS.matcher(value).matches();
@@ -159,6 +166,7 @@ public final class TypeInference {
     typedCount += later.typedCount;
     untypedCount += later.untypedCount;
     hasCode |= later.hasCode;
+    hasUnit |= later.hasUnit;
     areUntypedValuesNumbers &= later.areUntypedValuesNumbers;
     hasTelephoneNumber |= later.hasTelephoneNumber;
     firstLocation = firstLocation.isEmpty() ? later.firstLocation : firstLocation;
@@ -168,6 +176,10 @@ public final class TypeInference {
     scale = Math.max(scale, later.scale);
     hasExponent |= later.hasExponent;
     exceedsDoublePrecision |= later.exceedsDoublePrecision;
+  }
+
+  boolean hasEvidence() {
+    return typedCount + untypedCount > 0 || !declaredTypes.isEmpty();
   }
 
   TableColumn createColumn(String name) {
@@ -200,6 +212,11 @@ public final class TypeInference {
       throw new IllegalArgumentException(
           "%s: the amounts have a currency sign; remove it to load numbers, or use --text %s"
               .formatted(firstLocation, name));
+    }
+    if (!hasCode && untypedCount > 0 && hasUnit && commonSpellings.contains(Spelling.QUANTITY)) {
+      throw new IllegalArgumentException(
+          "%s: the numbers have a unit, and text would not sort or add up; remove it to load numbers, or use --text %s"
+              .formatted(firstUntypedLocation, name));
     }
     if (commonSpellings.contains(Spelling.DATE_SERIAL)
         && DATE_COLUMN_NAME.matcher(name).matches()) {

@@ -52,7 +52,6 @@ class HeaderEvidenceTest {
   @ValueSource(
       strings = {
         "label,true\na,12\n",
-        "label,true\n",
         "label,true\na,\n",
         "predicted,true\ntrue,false\n",
         "label,true,false\na,3,4\n",
@@ -70,6 +69,11 @@ class HeaderEvidenceTest {
   void acceptsAHeader(String content) throws Exception {
     assertThat(readColumnNames(content))
         .containsExactly(content.lines().findFirst().orElseThrow().split(",", -1));
+  }
+
+  @Test
+  void takesAnOnlyRowOfNamesForAHeaderWithoutRows() {
+    assertThatThrownBy(() -> readColumnNames("label,true\n")).hasMessageContaining("has no rows");
   }
 
   @Test
