@@ -7,6 +7,7 @@
 - [Checking a plan from another node](optimizer/checking_remote_plans.md)
 - [Errors as values](optimizer/errors_as_values.md)
 - [Errors of rows that a query does not read](optimizer/errors_of_unread_rows.md)
+- [Estimates for rows that no analysis has seen](optimizer/new_rows.md)
 - [Plans on an index](optimizer/index_plans.md)
 - [Inequality correlation without pairs](optimizer/inequality_correlation.md)
 - [Lookups without pairs](optimizer/lookups.md)
@@ -23,6 +24,7 @@
 - [The cache](execution/aggregate_cache.md)
 - [The cache at 12,000 queries a minute](execution/cache_at_peak_load.md)
 - [The cache under a stream of changes](execution/cache_under_changes.md)
+- [Keeping a carrier thread free while the disk is slow](execution/blocked_carriers.md)
 - [Careless statements beside dashboards](execution/careless_use.md)
 - [Why careless statements delayed dashboards](execution/dashboard_stalls.md)
 - [Execution model: pull on virtual threads, one plan on every worker](execution/execution_model.md)
@@ -53,6 +55,7 @@
 - [Writing and building indexes](storage/index_maintenance.md)
 - [Position indexes: a change by key costs a lookup](storage/position_indexes.md)
 - [What an update costs a replica](storage/replica_cost_of_updates.md)
+- [One extensible segment format](storage/segment_sections.md)
 - [Storage: layout, decoding and compaction](storage/storage.md)
 - [Bounding a replica's heap and mappings](storage/storage_memory.md)
 - [Summaries in segments](storage/stored_summaries.md)
@@ -100,6 +103,7 @@
 - [Operating a cluster under the dashboard load](cluster/operation_under_load.md)
 - [Resharding copies the differences between row versions](cluster/resharding_from_row_versions.md)
 - [Rolling restarts and upgrades](cluster/rolling_upgrades.md)
+- [The upgrade to 0.4.0 takes one full stop](cluster/full_stop_upgrade.md)
 - [Paused and slow nodes](cluster/stalled_nodes.md)
 - [A versioned shard map](cluster/versioned_shard_map.md)
 - [Warm-up and JVM options](cluster/warm_up.md)

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -203,6 +204,11 @@ final class GatewaySnapshot implements Snapshot {
 
   boolean isOpen() {
     return isOpen;
+  }
+
+  @Override
+  public void addEndListener(Consumer<SqlException> listener) {
+    pinned.pin().addEndListener(listener);
   }
 
   @Override

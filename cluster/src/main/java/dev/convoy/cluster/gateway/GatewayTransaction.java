@@ -122,7 +122,7 @@ final class GatewayTransaction implements Transaction {
   /** The caller keeps an earlier snapshot open, whose pin covers this one. */
   private MetadataReader.PinnedMetadata startStatementInLastSnapshot() {
     context.advanceStatementNumber();
-    return gateway.getMetadataReader().pin(context.getMetadata());
+    return gateway.getMetadataReader().pin(context.getMetadata(), context.getSnapshotOwner());
   }
 
   /** Returns {@code failure}, unless it is a conflict that the loss of a table lock explains. */
@@ -348,6 +348,11 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public void setProcessId(int processId) {
+    context.getSnapshotOwner().setProcessId(processId);
+  }
+
+  @Override
   public void raiseCatalogLimit() {
     schema.raiseCatalogLimit();
   }
@@ -460,6 +465,7 @@ final class GatewayTransaction implements Transaction {
         return OptionalLong.empty();
       }
       context.requireNoAcceptedLoss();
+      context.getSnapshotOwner().requireNotEnded();
       reads.checkRemovals();
       recordExclusiveWrites();
       return OptionalLong.of(commit.commit());

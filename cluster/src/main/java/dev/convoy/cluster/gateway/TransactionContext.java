@@ -27,6 +27,7 @@ final class TransactionContext {
 
   private volatile @Nullable Participants participants;
   private final LockWaits lockWaits = new LockWaits();
+  private final SnapshotOwner snapshotOwner = new SnapshotOwner(0);
 
   /** Whether a statement before the current one has used a snapshot. */
   private boolean hadUsedSnapshot;
@@ -56,14 +57,14 @@ final class TransactionContext {
     MetadataReader reader = gateway.getMetadataReader();
     hasReadLatestMetadata = repeatableMetadata == null;
     if (repeatableMetadata == null) {
-      repeatableMetadata = reader.readPinned();
+      repeatableMetadata = reader.readPinned(snapshotOwner);
     }
-    return startStatementAt(reader.pin(repeatableMetadata.metadata()));
+    return startStatementAt(reader.pin(repeatableMetadata.metadata(), snapshotOwner));
   }
 
   /** As {@link #startStatement} under READ COMMITTED, whatever the isolation level. */
   MetadataReader.PinnedMetadata startStatementAtLatestVersion() {
-    return startStatementAt(gateway.getMetadataReader().readPinned());
+    return startStatementAt(gateway.getMetadataReader().readPinned(snapshotOwner));
   }
 
   private MetadataReader.PinnedMetadata startStatementAt(MetadataReader.PinnedMetadata pinned) {
@@ -90,6 +91,10 @@ final class TransactionContext {
       isolationLevel = level;
     }
     return !hasUsedSnapshot;
+  }
+
+  SnapshotOwner getSnapshotOwner() {
+    return snapshotOwner;
   }
 
   LockWaits getLockWaits() {
@@ -124,7 +129,7 @@ final class TransactionContext {
   MetadataReader.Pin pinMetadata() {
     MetadataReader reader = gateway.getMetadataReader();
     MetadataReader.PinnedMetadata pinned =
-        reader.tryPin(getMetadata()).orElseGet(reader::readPinned);
+        reader.tryPin(getMetadata(), snapshotOwner).orElseGet(() -> reader.readPinned(snapshotOwner));
     metadata = pinned.metadata();
     return pinned.pin();
   }

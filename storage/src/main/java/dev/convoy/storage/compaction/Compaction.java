@@ -6,6 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.SegmentFormat;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.DeleteFilter;
@@ -21,7 +22,6 @@ import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.LongVector;
@@ -222,21 +222,24 @@ public final class Compaction implements AutoCloseable {
               + inputs.stream()
                   .mapToInt(
                       input ->
-                          input.segment().getRowCount() - input.countDeletesThrough(job.horizon()))
+                          input.segment().getRowCount()
+                              - input.estimateDeletesThrough(job.horizon()))
                   .sum());
     }
   }
 
   private void writeOutput(Batch batch, int[] sourceRows, ValueSet rowIdRanges) {
     RowLayout layout = RowLayout.compute(descriptor, batch, job.command().clusteringOrdinal());
-    boolean isIndexed = job.clusterVersion().isAtLeast(ClusterVersion.V4);
+    SegmentFormat format = SegmentFormat.selectForCompaction(job.clusterVersion());
     ByteWriter bytes =
         new ByteWriter(Math.toIntExact(256 + SegmentWriter.estimateDecodedBytes(batch) / 4));
     SegmentWriter.writeSegment(
         batch,
         layout,
-        (isIndexed ? coverRowIds(batch) : rowIdRanges).coarsen(MAX_ROW_ID_RANGE_COUNT),
-        isIndexed ? descriptor : null,
+        (format == SegmentFormat.UNINDEXED ? rowIdRanges : coverRowIds(batch))
+            .coarsen(MAX_ROW_ID_RANGE_COUNT),
+        descriptor,
+        format,
         bytes);
     int[] rowsInOrder = new int[sourceRows.length];
     for (int position = 0; position < rowsInOrder.length; position++) {
@@ -288,9 +291,12 @@ public final class Compaction implements AutoCloseable {
 
   /**
    * Replaces the inputs by the outputs, which take over their delete marks, including those added
-   * since.
+   * since. If it cannot read them, it changes nothing.
    */
   public void install() {
+    Map<Long, StoredSegment> currentById =
+        findInputs().stream().collect(Collectors.toMap(StoredSegment::id, input -> input));
+    inputs.replaceAll(input -> requireNonNull(currentById.get(input.id())));
     RecentRows recent = table.getRecentRows();
     List<StoredSegment> added = new ArrayList<>();
     if (!outputs.isEmpty()) {
@@ -325,11 +331,11 @@ public final class Compaction implements AutoCloseable {
     for (int i = 0; i < recentRows.length; i++) {
       stampsByRow[i] = recent.findDeleteStamp(recentRows[i]);
     }
-    Map<Long, DeleteMarks> currentMarks =
-        findInputs().stream().collect(Collectors.toMap(StoredSegment::id, StoredSegment::marks));
     for (int input = 0; input < inputs.size(); input++) {
       int[] inputRows = rowsByPosition.get(input);
-      requireNonNull(currentMarks.get(inputs.get(input).id()))
+      inputs
+          .get(input)
+          .marks()
           .forEachMark(
               (stamp, position) -> {
                 if (inputRows[position] != DROPPED) {

@@ -54,6 +54,7 @@ public final class ReplicaStore implements AutoCloseable {
   private final DiskSpace diskSpace;
   private final CompactionPolicy policy;
   private final CompactionRunner runner;
+  private final MarkSpiller spiller;
   // Held by whatever changes the state or needs all of it.
   private final Object commandLock = new Object();
   private final WriteThrottle throttle = new WriteThrottle();
@@ -79,9 +80,16 @@ public final class ReplicaStore implements AutoCloseable {
     this.files = new SegmentFiles(directory, corruptionListener, hasPeers);
     state = new ReplicaState(files);
     policy = new CompactionPolicy(commandLock, () -> state, diskSpace);
+    spiller = new MarkSpiller(commandLock, () -> state, files, compactionExecutor);
     runner =
         new CompactionRunner(
-            commandLock, () -> state, files, diskSpace, compactionExecutor, corruptionListener);
+            commandLock,
+            () -> state,
+            files,
+            diskSpace,
+            compactionExecutor,
+            corruptionListener,
+            spiller);
   }
 
   /**
@@ -97,6 +105,8 @@ public final class ReplicaStore implements AutoCloseable {
       runner.startLoggedCompaction(recentByteLimit);
     } else if (command instanceof ShardCommand.Resolve) {
       runner.scheduleCompaction();
+    } else if (command instanceof ShardCommand.Prepare prepare) {
+      spiller.recordMarks(prepare.deletedRowIds().length);
     }
     return result;
   }
@@ -209,6 +219,11 @@ public final class ReplicaStore implements AutoCloseable {
     recentByteLimit = byteCount;
   }
 
+  /** Sets the heap beyond which the versions of committed delete marks move to disk. */
+  public void setMarkByteLimit(long byteCount) {
+    spiller.setLimitBytes(byteCount);
+  }
+
   /** Sets whether the disk of another member of the shard is nearly full. */
   public void setFullPeer(boolean isPresent) {
     hasFullPeer = isPresent;
@@ -216,8 +231,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Returns the heap that recent rows and delete marks take. */
   public long estimateWriteHeapBytes() {
-    return state.getRecentBytes()
-        + sumOverTables(table -> table.getSegmentIndex().getTotals().markBytes());
+    return state.getRecentBytes() + state.getMarkBytes();
   }
 
   /** Returns the heap that unresolved writes take besides their rows, marks and chunks. */
@@ -279,6 +293,18 @@ public final class ReplicaStore implements AutoCloseable {
                     .mapToLong(stored -> stored.segment().getByteCount())
                     .sum()));
     return byteCounts;
+  }
+
+  /** Visits every segment that has delete marks, but reads no file. */
+  public Retention measureRetention() {
+    ReplicaState current;
+    Set<Long> droppedTableIds;
+    synchronized (commandLock) {
+      current = state;
+      droppedTableIds = Set.copyOf(current.dropVersions.keySet());
+    }
+    return Retention.measure(
+        current.horizon, current.tables.values(), droppedTableIds, files.measurePinnedBytes());
   }
 
   /** Returns the size of all segment files. */
@@ -343,9 +369,10 @@ public final class ReplicaStore implements AutoCloseable {
     return throttle.computeDelay(entryBytes);
   }
 
-  /** See {@link CompactionRunner#scheduleCompaction}. */
+  /** See {@link CompactionRunner#scheduleCompaction}. It also starts the work on delete marks. */
   public void scheduleCompaction() {
     runner.scheduleCompaction();
+    spiller.scheduleRoundIfDue();
   }
 
   /** Returns whether a table lacks a committed write. Takes no lock. */
@@ -375,7 +402,8 @@ public final class ReplicaStore implements AutoCloseable {
     ReplicaState restored = new ReplicaState(files);
     ReplicaState discarded = restored;
     try {
-      new CheckpointLoader(checkpointDirectory, restored).loadState(new ManifestConverter());
+      new CheckpointLoader(checkpointDirectory, restored, spiller.getLimitBytes())
+          .loadState(new ManifestConverter());
       synchronized (commandLock) {
         if (!isClosed) {
           discarded = state;
@@ -385,6 +413,7 @@ public final class ReplicaStore implements AutoCloseable {
     } finally {
       discarded.discard();
     }
+    spiller.registerRestoredFiles();
     runner.scheduleCompaction();
   }
 
