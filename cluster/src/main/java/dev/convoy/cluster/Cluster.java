@@ -34,8 +34,6 @@ public interface Cluster extends AutoCloseable {
   /** Starts a transaction without any message, so every statement can afford one. */
   Transaction beginTransaction(IsolationLevel isolationLevel);
 
-  /** Returns an empty reservation, which the caller closes. */
-  RowReservation reserveRows(TableDescriptor table);
 
   /** Recomputes the statistics of the tables, and returns once new snapshots have them. */
   void analyzeTables(List<TableDescriptor> tables);

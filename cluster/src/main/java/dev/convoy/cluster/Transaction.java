@@ -1,5 +1,7 @@
 package dev.convoy.cluster;
 
+import java.util.function.Supplier;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -37,8 +39,19 @@ public interface Transaction extends AutoCloseable {
    * writes of the earlier statements. A key that the statement does not write is released when it
    * ends. If a row has changed since the statement's {@code snapshot}, this {@linkplain
    * #advanceSnapshot advances} it. Throws 54000, and keeps the locks, if the rows exceed 24 MiB.
+   * Requires READ COMMITTED.
+   *
+   * @param neededReads is called before a long wait. It returns {@code reads} without the keys for
+   *     which the statement need not wait. These are then neither locked nor read.
    */
-  LockedRows lockRows(Snapshot snapshot, List<KeyedRead> reads);
+  LockedRows lockRows(
+      Snapshot snapshot, List<KeyedRead> reads, @Nullable Supplier<List<KeyedRead>> neededReads);
+
+  /** {@code memory} covers the collected keys. */
+  RowLockCollector collectRowLocks(TableDescriptor table, MemoryReservation memory);
+
+  /** Returns whether all statements share one snapshot, which has been taken. */
+  boolean isRepeatableRead();
 
   /** Inserts {@code rows}, which has the table's columns in order. NOT NULL is not checked here. */
   void insertRows(TableDescriptor table, Batch rows);
@@ -198,8 +211,8 @@ public interface Transaction extends AutoCloseable {
   Savepoint createSavepoint();
 
   /**
-   * Makes each later wait for a table, or for a locked or reserved row, fail with 55P03 after
-   * {@code timeout}. With zero, the default, a wait for a locked row fails with 40001 after 60 s.
+   * Makes each later wait for a table or a row fail with 55P03 after {@code timeout}. With zero, the
+   * default, a wait has no limit.
    */
   void setLockTimeout(Duration timeout);
 
@@ -212,12 +225,6 @@ public interface Transaction extends AutoCloseable {
    */
   void setRestartPoint(Savepoint savepoint);
 
-  /**
-   * Waits while this node has too many contending transactions on a table, and returns whether it
-   * has waited. Call it before a statement reads a batch of rows to write. Does nothing after the
-   * first write, without a {@linkplain #setRestartPoint restart point}, or with a lock timeout.
-   */
-  boolean awaitAdmission(long tableId, Runnable cancellationCheck);
 
   /**
    * Moves the current statement's {@code snapshot}, which no query is reading, to the latest
@@ -245,14 +252,17 @@ public interface Transaction extends AutoCloseable {
    */
   void awaitUniqueKeysOnDuplicate(TableDescriptor table);
 
-  /** Discards everything but the table locks after the savepoint, which stays valid. */
+  /** Discards everything after the savepoint, which stays valid. The table locks stay, and the row locks until the next statement ends. */
   void rollbackToSavepoint(Savepoint savepoint);
 
   /** Waits until the writes of a statement that will not run again are buffered or prepared. */
   void finishStatement();
 
-  /** Releases the later table locks. What was done under them must not be committed. */
+  /** Releases the later locks on tables and rows. What was done under them must not be committed. */
   void releaseLocksAfter(Savepoint savepoint);
+
+  /** As {@link #releaseLocksAfter}, for rows alone. */
+  void releaseRowLocksAfter(Savepoint savepoint);
 
   /**
    * Returns the commit version, or nothing if the transaction changed nothing. Throws 08007 if the

@@ -21,6 +21,7 @@ public final class MemoryPool {
   private static final int MAX_REPLICA_WRITE_PERCENTAGE = 25;
   // Segments cannot be refused, and must not leave queries without memory.
   private static final int MAX_SEGMENT_PERCENTAGE = 15;
+  private static final int MAX_ROW_LOCK_PERCENTAGE = 15;
   // A write cannot wait for this memory, so it is refused only when the heap is about to run out.
   private static final int MAX_CHUNK_PERCENTAGE = 50;
   // Idle transactions hold this memory, so it must leave queries most of theirs.
@@ -101,6 +102,11 @@ public final class MemoryPool {
   /** Returns the limit on the heap that replicas take for their tables, apart from the rows. */
   public long getTableLimitBytes() {
     return toBytes(MAX_SEGMENT_PERCENTAGE);
+  }
+
+  /** Returns the limit on the row locks of the shards that this node leads. */
+  public long getRowLockLimitBytes() {
+    return toBytes(MAX_ROW_LOCK_PERCENTAGE);
   }
 
   /** Returns the limit on the parts of large writes that replicas hold until the rest arrives. */

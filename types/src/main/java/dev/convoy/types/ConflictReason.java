@@ -13,5 +13,7 @@ public enum ConflictReason {
   /** The transaction removes a table or column that another has changed since it was read. */
   STALE_READ,
   /** The epoch has ended, or the fixed snapshot has an old definition of a locked relation. */
-  TRANSACTION_INVALID
+  TRANSACTION_INVALID,
+  /** A row changed before the statement locked it. It keeps the lock for its next attempt. */
+  LOCKED_ROW_CHANGED
 }

@@ -56,6 +56,14 @@ public final class SqlException extends RuntimeException {
         cause);
   }
 
+  /** See {@link ConflictReason#LOCKED_ROW_CHANGED}. */
+  public static SqlException createChangedLockedRow() {
+    return createConflict(
+        ConflictReason.LOCKED_ROW_CHANGED,
+        "could not serialize access due to concurrent update",
+        null);
+  }
+
   /** Returns the SqlException that {@code failure} is or wraps, else an internal error. */
   public static SqlException from(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {

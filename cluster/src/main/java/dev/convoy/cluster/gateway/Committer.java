@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.function.ObjLongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -36,6 +37,7 @@ final class Committer {
 
   private final MetadataClient metadata;
   private final GatewayLease lease;
+  private final ObjLongConsumer<CommitRequest> listener;
   private final Batcher<WeightedRequest, MetadataReply> batcher =
       new Batcher<>(
           batch -> sendBatch(batch.stream().map(WeightedRequest::request).toList()),
@@ -45,7 +47,9 @@ final class Committer {
 
   private record WeightedRequest(CommitRequest request, int weight) {}
 
-  Committer(MetadataClient metadata, GatewayLease lease) {
+  /** {@code listener} gets each commit and its version, before the transaction is finished. */
+  Committer(MetadataClient metadata, GatewayLease lease, ObjLongConsumer<CommitRequest> listener) {
+ this.listener = listener;
     this.metadata = metadata;
     this.lease = lease;
   }
@@ -63,6 +67,7 @@ final class Committer {
     CompletableFuture<MetadataReply> reply = batcher.submit(weighRequest(request));
     return switch (awaitReply(reply, transaction)) {
       case MetadataReply.Committed(long version) -> {
+ listener.accept(request, version);
         lease.finishTransaction(transaction);
         requireNoLaterLoss(request, metadataLossEra);
         if (stopwatch.elapsed().compareTo(MAX_UNCONFIRMED_DELAY) > 0) {

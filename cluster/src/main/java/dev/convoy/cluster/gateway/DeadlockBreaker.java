@@ -1,5 +1,9 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.function.Function;
+import dev.convoy.cluster.gateway.RowLockClient.Hold;
+import dev.convoy.cluster.shard.RowLockProtocol;
+import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ListMultimap;
@@ -30,10 +34,10 @@ import java.util.stream.Stream;
  * itself and for those that wait for it. A probe passes only to transactions older than its
  * initiator, so it returns only to the youngest member of a cycle, which gives up.
  *
- * <p>Two waits are <em>soft</em>, because they can end without a failure: that for a reservation,
- * which the waiter then ignores, and that for a logged request which is not yet granted, and which
- * then moves to the end of its queue. No probe of the first kind passes through them. The member
- * that could end such a wait sends soft probes, which pass to all transactions.
+ * <p>A wait is <em>soft</em> if it can end without a failure: that for a logged request or a {@link
+ * RowLockRequest} which is not yet granted, and which then moves to the end of its queue. No probe
+ * of the first kind passes through it. The member that could end it sends soft probes, which pass
+ * to all transactions.
  *
  * <p>A statement locks its rows in no order, so it can close a cycle that PostgreSQL would not
  * have. A wait for its rows is therefore soft too while it waits itself and can restart. The
@@ -53,15 +57,22 @@ final class DeadlockBreaker {
 
   private final Transport transport;
   private final PeerRouter router;
+  private final HoldFinder holds;
 
   /** By transaction of this node: the probes that have reached it, and when each last did. */
   private final Cache<TransactionId, Map<Probe, Long>> receivedProbes =
       CacheBuilder.newBuilder().expireAfterAccess(RETENTION).build();
 
-  /** What a waiter does next. That for a row requeues by restarting its statement. */
+  /** See {@link RowLockClient#findHold}. */
+  interface HoldFinder {
+    Hold findHold(TransactionId transaction, int number, long key);
+  }
+
+  /** What a waiter does next. */
   enum Action {
     WAIT,
     REQUEUE,
+    RESTART,
     FAIL
   }
 
@@ -90,10 +101,10 @@ final class DeadlockBreaker {
 
   /**
    * The sender waits for a logged request of the receiver, or for a row of one of its statements.
-   * The other number is 0.
+   * The other numbers are 0. {@code rowLockNumber} and {@code key} are those of a {@link Blocker}.
    */
   @Tag("Probe")
-  private record Probe(Initiator initiator, long requestNumber, int statementNumber) {}
+  private record Probe(Initiator initiator, long requestNumber, int statementNumber, int rowLockNumber, long key) {}
 
   @Tag("Probes")
   private record Probes(TransactionId holder, List<Probe> probes) {
@@ -103,7 +114,8 @@ final class DeadlockBreaker {
   }
 
   /** {@code nodeIds} supplies the nodes that may forward a probe around a failed link. */
-  DeadlockBreaker(Transport transport, Supplier<List<Integer>> nodeIds) {
+  DeadlockBreaker(Transport transport, Supplier<List<Integer>> nodeIds, HoldFinder holds) {
+    this.holds = holds;
     this.transport = transport;
     router = new PeerRouter(transport, nodeIds);
     transport.registerReceiver(PROBES, (_, probes) -> receiveProbes(probes));
@@ -127,20 +139,25 @@ final class DeadlockBreaker {
     }
   }
 
-  Action reportWait(RowWaiter waiter, CommandResult.Blocked blocked, long startNanos) {
+  Action reportWait(RowWaiter waiter, List<Blocker> blockers, long startNanos) {
     TransactionId transaction = waiter.transaction();
     Initiator failing = new Initiator(transaction, false, waiter.statementNumber());
     Initiator restarting = new Initiator(transaction, true, waiter.statementNumber());
     List<Initiator> initiators = new ArrayList<>(List.of(failing));
     for (Probe probe : readProbes(transaction, startNanos)) {
-      if (waiter.isRolledBack().test(probe.statementNumber())) {
+      // A statement that runs again keeps the locks of its discarded writes.
+      if (probe.rowLockNumber() == RowLockProtocol.PREPARE_NUMBER && waiter.isRolledBack().test(probe.statementNumber())) {
         continue;
       }
       Initiator initiator = probe.initiator();
-      boolean isSoftWait = probe.statementNumber() >= waiter.restartStatement();
+      boolean isAcquiring = findHold(transaction, probe) instanceof Hold.Acquiring;
+      boolean isSoftWait = isAcquiring || probe.statementNumber() >= waiter.restartStatement();
       if (initiator.equals(isSoftWait ? restarting : failing)) {
         removeProbesOf(initiator);
-        return isSoftWait ? Action.REQUEUE : Action.FAIL;
+        if (isAcquiring) {
+ return Action.REQUEUE;
+}
+ return isSoftWait ? Action.RESTART : Action.FAIL;
       }
       if (isSoftWait) {
         initiators.add(restarting);
@@ -153,27 +170,19 @@ final class DeadlockBreaker {
         initiators.add(initiator);
       }
     }
-    sendProbes(blocked.holder(), 0, blocked.statementNumber(), initiators);
+    for (Blocker blocker : blockers) {
+      sendProbes(
+          blocker.holder(),
+          initiators,
+          initiator -> new Probe(initiator, 0, blocker.statementNumber(), blocker.number(), blocker.key()));
+    }
     return Action.WAIT;
   }
 
-  /** Returns whether {@code waiter} must ignore the reservation of {@code holder}. */
-  boolean reportReservationWait(TransactionId waiter, TransactionId holder) {
-    Initiator own = new Initiator(waiter, true);
-    List<Initiator> received =
-        readProbes(waiter, System.nanoTime()).stream().map(Probe::initiator).toList();
-    if (received.contains(own)) {
-      removeProbesOf(own);
-      return true;
-    }
-    sendProbes(
-        holder,
-        0,
-        0,
-        Stream.concat(Stream.of(own), received.stream())
-            .filter(initiator -> initiator.isSoft() && initiator.statementNumber() == 0)
-            .toList());
-    return false;
+  private Hold findHold(TransactionId holder, Probe probe) {
+    return probe.rowLockNumber() == RowLockProtocol.PREPARE_NUMBER
+        ? new Hold.Firm()
+        : holds.findHold(holder, probe.rowLockNumber(), probe.key());
   }
 
   private void removeProbesOf(Initiator initiator) {
@@ -220,8 +229,8 @@ final class DeadlockBreaker {
               ? initiatorsByTransaction.get(blocker.transaction())
               : initiators;
       if (!passed.isEmpty()) {
-        sendProbes(
-            blocker.transaction(), canOvertake(request, blocker) ? blocker.number() : 0, 0, passed);
+        long number = canOvertake(request, blocker) ? blocker.number() : 0;
+        sendProbes(blocker.transaction(), passed, initiator -> new Probe(initiator, number, 0, 0, 0));
       }
     }
     return Action.WAIT;
@@ -241,7 +250,7 @@ final class DeadlockBreaker {
   }
 
   private void sendProbes(
-      TransactionId holder, long requestNumber, int statementNumber, List<Initiator> initiators) {
+      TransactionId holder, List<Initiator> initiators, Function<Initiator, Probe> probeFactory) {
     Probes message =
         new Probes(
             holder,
@@ -251,7 +260,7 @@ final class DeadlockBreaker {
                     initiator ->
                         initiator.isSoft()
                             || OLDEST_FIRST.compare(holder, initiator.transaction()) <= 0)
-                .map(initiator -> new Probe(initiator, requestNumber, statementNumber))
+                .map(probeFactory)
                 .toList());
     if (!message.probes().isEmpty()) {
       transport.send(router.selectNextHop(message.getTargetId()), PROBES, message);
@@ -265,6 +274,7 @@ final class DeadlockBreaker {
   private Set<Probe> readProbes(TransactionId transaction, long startNanos) {
     Map<Probe, Long> received = getReceivedProbes(transaction);
     received.values().removeIf(nanos -> startNanos - nanos > PROBE_LIFETIME.toNanos());
+    received.keySet().removeIf(probe -> findHold(transaction, probe) instanceof Hold.Released);
     Set<Probe> probes = Set.copyOf(received.keySet());
     received.values().removeIf(nanos -> System.nanoTime() - nanos > PROBE_LIFETIME.toNanos());
     return probes;

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.lock.RowKeys;
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.convoy.cluster.metadata.CommitRequest.TableChange;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all.
  *
  * @param change the rows that the write adds to the totals of its statement
+ * @param lockKeys see {@link dev.convoy.cluster.shard.LockSet#keys}
  */
 record EncodedWrite(
     TableDescriptor table,
@@ -27,7 +30,7 @@ record EncodedWrite(
     byte[] payload,
     long[] checkedRowIds,
     boolean isDeleteOptional,
-    LockSet locks,
+    long @Nullable [] lockKeys,
     @Nullable DeletedRange deletedRange) {
   private static final int OVERHEAD_BYTES = 256;
 
@@ -46,7 +49,7 @@ record EncodedWrite(
         new byte[0],
         new long[0],
         false,
-        new LockSet(table.tableId(), null),
+        null,
         range);
   }
 
@@ -74,14 +77,15 @@ record EncodedWrite(
             RowLists.concatenatePayloads(Lists.transform(writes, EncodedWrite::payload)),
             new long[0],
             writes.stream().anyMatch(EncodedWrite::isDeleteOptional),
-            LockSet.createUnion(Lists.transform(writes, EncodedWrite::locks)),
+            RowKeys.sortDistinct(
+Longs.concat(writes.stream().map(write -> requireNonNull(write.lockKeys)).toArray(long[][]::new))),
             null));
   }
 
   long estimateBytes() {
     return OVERHEAD_BYTES
         + payload.length
-        + (long) Long.BYTES * (deletedRowIds.length + checkedRowIds.length);
+        + (long) Long.BYTES * (deletedRowIds.length + checkedRowIds.length + (lockKeys == null ? 0 : lockKeys.length));
   }
 
   /** Returns a leading part of a payload that is too large for one log entry. */

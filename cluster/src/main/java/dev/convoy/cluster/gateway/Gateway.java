@@ -7,7 +7,6 @@ import com.google.common.cache.LoadingCache;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.PredicateBinder;
-import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
@@ -62,12 +61,8 @@ public final class Gateway {
   private final WriteMemory writeMemory;
   private final DeadlockBreaker deadlockBreaker;
   private final LockClient lockClient;
-  private final RowReservations reservations;
+  private final RowLockClient rowLockClient;
 
-  private final LoadingCache<Long, WriteAdmission> admissionsByTableId =
-      CacheBuilder.newBuilder()
-          .expireAfterAccess(Duration.ofMinutes(1))
-          .build(CacheLoader.from(() -> new WriteAdmission(Ticker.systemTicker())));
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
   private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
   private final LongAdder commitCount = new LongAdder();
@@ -96,12 +91,13 @@ public final class Gateway {
     NodeLockTable lockTable = new NodeLockTable();
     metadataReader = new MetadataReader(metadata, topology, lockTable);
     lease = new GatewayLease(localNode, metadata, topology);
-    committer = new Committer(metadata, lease);
+    rowLockClient = new RowLockClient(transport, shards, lease, metadataReader);
+    committer = new Committer(metadata, lease, rowLockClient::reportCommit);
     sequences = new SequenceCache(metadata, this::getLatestSchema);
     writeMemory = new WriteMemory(memoryPool);
     Supplier<List<Integer>> nodeIds =
         () -> getTopology().nodes().stream().map(NodeDescriptor::nodeId).toList();
-    deadlockBreaker = new DeadlockBreaker(transport, nodeIds);
+    deadlockBreaker = new DeadlockBreaker(transport, nodeIds, rowLockClient::findHold);
     lockClient =
         new LockClient(
             transport,
@@ -111,7 +107,6 @@ public final class Gateway {
             lockTable,
             new PeerRouter(transport, nodeIds));
 
-    reservations = new RowReservations(transport, this);
   }
 
   public Snapshot acquireSnapshot() {
@@ -151,13 +146,10 @@ public final class Gateway {
     return metadataReader.getLatestMetadata().catalog().schema();
   }
 
-  public RowReservation reserveRows(long tableId) {
-    return reservations.createReservation(tableId);
-  }
 
-  RowReservations getReservations() {
-    return reservations;
-  }
+  RowLockClient getRowLockClient() {
+ return rowLockClient;
+}
 
   public Sequences getSequences() {
     return sequences;
@@ -208,6 +200,7 @@ public final class Gateway {
 
   /** Adds this gateway's metrics, by Prometheus name. */
   public void addMetrics(Map<String, Long> metrics) {
+    rowLockClient.addMetrics(metrics);
     metrics.put("convoy_commits_total", commitCount.sum());
     metrics.put("convoy_aborts_total", abortCount.sum());
     metrics.put("convoy_open_write_transactions", (long) lease.getActiveTransactionCount());
@@ -248,9 +241,6 @@ public final class Gateway {
     return predicateBinder;
   }
 
-  WriteAdmission getWriteAdmission(long tableId) {
-    return admissionsByTableId.getUnchecked(tableId);
-  }
 
   WriteMemory.Account openWriteAccount() {
     return writeMemory.openAccount();

@@ -1,5 +1,8 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.function.Supplier;
+import dev.convoy.cluster.RowLockCollector;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.LockedRows;
@@ -48,8 +51,6 @@ final class GatewayTransaction implements Transaction {
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final TransactionLocks locks;
   private final TransactionReads reads;
-  private final RowLocks rowLocks;
-  private WriteAdmission.@Nullable Permit permit;
 
   private record SavedState(
       int statementNumber,
@@ -79,7 +80,6 @@ final class GatewayTransaction implements Transaction {
     this.gateway = gateway;
     context = new TransactionContext(gateway, isolationLevel);
     locks = new TransactionLocks(gateway, context);
-    rowLocks = new RowLocks(gateway, context);
     reads = new TransactionReads(gateway, context);
     schema = new TransactionSchema(gateway, context, this::isTableWritten, memory);
     writes = new TransactionWrites(gateway, context, schema, maintainedIndexes, memory, encoder);
@@ -157,23 +157,35 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public LockedRows lockRows(Snapshot snapshot, List<KeyedRead> keyedReads) {
+  public LockedRows lockRows(Snapshot snapshot, List<KeyedRead> keyedReads, @Nullable Supplier<List<KeyedRead>> neededReads) {
     Participants participants = context.getParticipants();
     keyedReads.forEach(read -> writes.prepareLookup(read.table(), read.keys()));
     int statementNumber = context.getStatementNumber();
     LockedRows rows =
-        rowLocks.lockRows(
-            statementNumber,
-            keyedReads,
-            CompletableFuture.completedFuture(context.getMetadata()),
+        participants.getRowLocks().lockStatementRows(
+ statementNumber, context.getMetadata(),            keyedReads,
             (metadata, groupId) ->
-                participants.createReadToken(metadata, groupId, statementNumber));
+                participants.createReadToken(metadata, groupId, statementNumber),
+            neededReads);
     if (rows.hasChanged()) {
+      if (context.getLockWaits().isReordering()) {
+        throw SqlException.createChangedLockedRow();
+      }
       MetadataSnapshot latest = gateway.getMetadataReader().getLatestMetadata();
       ((GatewaySnapshot) snapshot).advanceTo(latest);
       context.setMetadata(latest);
     }
     return rows;
+  }
+
+  @Override
+  public boolean isRepeatableRead() {
+    return context.isRepeatableRead();
+  }
+
+  @Override
+  public RowLockCollector collectRowLocks(TableDescriptor table, MemoryReservation memory) {
+    return new CollectedRowLocks(context, table, memory);
   }
 
   @Override
@@ -217,10 +229,6 @@ final class GatewayTransaction implements Transaction {
     reads.checkAddedColumns(table.tableId());
   }
 
-  /** Returns this transaction's id, for which other writers of the table then wait. */
-  TransactionId ignoreReservations(long tableId) {
-    return writes.ignoreReservations(tableId);
-  }
 
   @Override
   public void checkRows(TableDescriptor table, Batch keys) {
@@ -352,20 +360,6 @@ final class GatewayTransaction implements Transaction {
     context.getLockWaits().setLockTimeout(timeout);
   }
 
-  @Override
-  public boolean awaitAdmission(long tableId, Runnable cancellationCheck) {
-    LockWaits waits = context.getLockWaits();
-    if (permit != null
-        || !waits.canRestart()
-        || waits.isReordering()
-        || waits.hasLockTimeout()
-        || writes.getShardMapVersion() != null) {
-      return false;
-    }
-    permit = gateway.getWriteAdmission(tableId).acquirePermit(waits, cancellationCheck);
-    waits.startAttempt();
-    return permit.isDelayed();
-  }
 
   @Override
   public void advanceSnapshot(Snapshot snapshot) {
@@ -417,6 +411,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void finishStatement() {
     writes.finishStatement();
+    context.findRowLocks().ifPresent(RowLocks::finishStatement);
     context
         .findParticipants()
         .ifPresent(participants -> participants.getPostponedFailure().reset());
@@ -428,7 +423,7 @@ final class GatewayTransaction implements Transaction {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
     writes.rollBack(savepoint.statementNumber());
-    context.getLockWaits().failAttempt();
+context.findRowLocks().ifPresent(rowLocks -> rowLocks.discardWrites(savepoint.statementNumber()));
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
     context.advanceStatementNumber();
     schema.retainSchemaChanges(savepoint.schemaChangeCount());
@@ -437,7 +432,13 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void releaseLocksAfter(Savepoint savepoint) {
+    releaseRowLocksAfter(savepoint);
     locks.retainLocks(((SavedState) savepoint).lockCount());
+  }
+
+  @Override
+  public void releaseRowLocksAfter(Savepoint savepoint) {
+context.findRowLocks().ifPresent(rowLocks -> rowLocks.releaseStatements(((SavedState) savepoint).statementNumber()));
   }
 
   @Override
@@ -478,13 +479,11 @@ final class GatewayTransaction implements Transaction {
   public void close() {
     if (!context.isClosed()) {
       context.close();
-      if (permit != null) {
-        permit.release();
-      }
       writes.close();
       try {
         commit.abortUnlessCommitted();
       } finally {
+        context.findRowLocks().ifPresent(RowLocks::close);
         locks.close();
       }
     }

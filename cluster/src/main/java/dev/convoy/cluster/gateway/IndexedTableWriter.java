@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.lock.RowKeys;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
@@ -77,6 +78,7 @@ final class IndexedTableWriter {
         Suppliers.memoize(
             () ->
                 RowAddress.listOrdinals(
+ descriptor,
                     Lists.transform(allIndexes, IndexState::descriptor),
                     index ->
                         Ints.asList(
@@ -109,7 +111,7 @@ final class IndexedTableWriter {
     context.awaitMemory();
     hasDeletes = true;
     int[] shardIndexes = table.computeShardIndexes(addresses, 1);
-    table.deleteRows(addresses.getVector(0), shardIndexes);
+    table.deleteAddressedRows(addresses, shardIndexes);
     if (!indexes.isEmpty()) {
       AddressedRows oldRows =
           new AddressedRows(
@@ -180,7 +182,7 @@ final class IndexedTableWriter {
   void checkRows(Batch keys) {
     context.participants().getPostponedFailure().postponeConflicts();
     context.awaitMemory();
-    table.checkRows(keys.getVector(0), table.computeShardIndexes(keys, 1));
+    table.checkRows(keys, table.computeShardIndexes(keys, 1));
   }
 
   /**
@@ -190,7 +192,7 @@ final class IndexedTableWriter {
    */
   List<CommitRequest.TableChange> finish(StatementLocks locks) {
     Batch keys = findInsertedKeys();
-    long[] keyHashes = keys == null ? null : KeyHashes.hashKeys(descriptor, keys);
+    long[] keyHashes = keys == null ? null : RowKeys.hashKeys(descriptor, keys);
     List<ShardWrite> tableWrites = table.takeOrSendWrites();
     context.participants().await(table.getEncodingFuture());
     long[] lockedKeys =

@@ -205,7 +205,7 @@ final class LockAcquisition {
         request = client.createRequest(request.transaction(), request.lock(), request.heldModes());
         logRequest();
       }
-      case FAIL -> throw DeadlockBreaker.createFailure(relationName);
+      case RESTART, FAIL -> throw DeadlockBreaker.createFailure(relationName);
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The waits of one transaction for rows and tables, and their timeout. Thread-safe. */
-final class LockWaits implements WriteAdmission.Activity {
+final class LockWaits {
   /** The current waits, by the object that waits. */
   private final Map<Object, LockStatus.Wait> waits = new HashMap<>();
 
@@ -28,10 +28,7 @@ final class LockWaits implements WriteAdmission.Activity {
   private volatile Duration lockTimeout = Duration.ZERO;
 
   private volatile boolean isReordering;
-  private long retryNanos;
 
-  /** On a clock that stops during waits. */
-  private long attemptStartNanos;
 
   private long totalNanos;
   private long firstWaitNanos;
@@ -52,10 +49,10 @@ final class LockWaits implements WriteAdmission.Activity {
     }
   }
 
-  /** As {@link #checkLockTimeout}. Without a lock timeout, compares with {@code defaultTimeout}. */
-  boolean hasWaitExpired(long startNanos, Duration defaultTimeout) {
-    checkLockTimeout(startNanos);
-    return lockTimeout.isZero() && System.nanoTime() - startNanos > defaultTimeout.toNanos();
+  /** Returns {@code nanos}, or the earlier time at which a wait since {@code startNanos} expires. */
+  long limitToLockTimeout(long startNanos, long nanos) {
+    long timeoutNanos = lockTimeout.toNanos();
+    return timeoutNanos > 0 && nanos - startNanos > timeoutNanos ? startNanos + timeoutNanos : nanos;
   }
 
   boolean hasLockTimeout() {
@@ -64,40 +61,13 @@ final class LockWaits implements WriteAdmission.Activity {
 
   void setRestartStatement(int statementNumber) {
     restartStatement = statementNumber;
-    startAttempt();
   }
 
-  boolean canRestart() {
-    return restartStatement != Integer.MAX_VALUE;
-  }
 
-  synchronized void startAttempt() {
-    attemptStartNanos = System.nanoTime() - totalNanos;
-  }
 
-  /** Counts the time of the current attempt as lost to a conflict. */
-  synchronized void failAttempt() {
-    if (canRestart()) {
-      retryNanos += System.nanoTime() - totalNanos - attemptStartNanos;
-    }
-  }
 
-  @Override
-  public synchronized long getConflictNanos() {
-    return totalNanos + retryNanos + getCurrentWaitNanos();
-  }
 
-  @Override
-  public synchronized long getStalledNanos() {
-    return canRestart()
-        ? getCurrentWaitNanos()
-        : System.nanoTime() - totalNanos - attemptStartNanos;
-  }
 
-  private long getCurrentWaitNanos() {
-    long now = System.nanoTime();
-    return waits.isEmpty() ? 0 : Math.min(now - firstWaitNanos, now - lastEndNanos);
-  }
 
   /** Returns the first statement whose row locks a restart would release. */
   int getRestartStatement() {

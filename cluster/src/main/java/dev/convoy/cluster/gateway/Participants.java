@@ -31,6 +31,7 @@ final class Participants {
   private final Gateway gateway;
   private final TransactionId transaction;
   private final LockWaits waits;
+  private final RowLocks rowLocks;
 
   private final PendingRequests statementRequests = new PendingRequests();
   private final PendingRequests bufferRequests = new PendingRequests();
@@ -44,7 +45,12 @@ final class Participants {
     this.waits = waits;
     this.gateway = gateway;
     this.transaction = transaction;
+ rowLocks = new RowLocks(gateway, transaction, waits, this::checkFailure);
   }
+
+ RowLocks getRowLocks() {
+ return rowLocks;
+}
 
   LockWaits getLockWaits() {
     return waits;
@@ -147,6 +153,7 @@ final class Participants {
         gateway,
         transaction,
         waits,
+ rowLocks,
         entry,
         isBuffered,
         requests.startRequest(),

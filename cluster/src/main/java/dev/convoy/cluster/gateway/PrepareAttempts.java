@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.Map;
+import java.util.Objects;
 import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.LockSet;
@@ -21,30 +23,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one prepare again until no lock blocks it, and completes its request. Thread-safe. */
 final class PrepareAttempts {
-  private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(60);
-
-  /** The reply names one lock. Another row may have got a conflict meanwhile. */
-  private static final Duration RESEND_INTERVAL = Duration.ofSeconds(2);
-
   private static final long MAX_BACKOFF_MILLIS = 50;
-  private static final long MAX_URGENT_BACKOFF_MILLIS = 10;
-  private static final long URGENT_WAIT_MILLIS = 500;
+
+  /** How long a lock may block the prepare although its leader sees no holder. */
+  private static final Duration MAX_REPETITION_TIME = Duration.ofSeconds(60);
 
   private final Gateway gateway;
   private final TransactionId transaction;
   private final LockWaits waits;
+  private final RowLocks rowLocks;
   private final int shardId;
   private final ShardChannel channel;
   private final EncodedWrite write;
   private final boolean isBuffered;
   private final PendingRequests.Request request;
   private final Consumer<ShardReply.Applied> acceptanceListener;
-  private final CompletableFuture<Void> result;
-  private volatile long firstBlockedNanos;
+  private long releaseNanos;
   private long backoffMillis;
-  private long lastSendNanos;
-
-  /** If this blocks the prepare again, the leader cannot wait for it. */
   private CommandResult.@Nullable Blocked releasedLock;
 
   /**
@@ -55,6 +50,7 @@ final class PrepareAttempts {
       Gateway gateway,
       TransactionId transaction,
       LockWaits waits,
+ RowLocks rowLocks,
       ShardWrite entry,
       boolean isBuffered,
       PendingRequests.Request request,
@@ -62,6 +58,7 @@ final class PrepareAttempts {
     this.gateway = gateway;
     this.transaction = transaction;
     this.waits = waits;
+ this.rowLocks = rowLocks;
     shardId = entry.shardId();
     channel = gateway.getChannel(shardId);
     write = entry.write();
@@ -71,7 +68,6 @@ final class PrepareAttempts {
     if (expectsLock()) {
       waits.recordUnconfirmedLock(request.getResult());
     }
-    result = request.getResult().whenComplete((_, _) -> finishWait());
   }
 
   /** Returns whether the transaction has locked the rows in the memory of their leader. */
@@ -89,7 +85,7 @@ final class PrepareAttempts {
 
   /** Completes once the shard has accepted or rejected the write. */
   CompletableFuture<Void> getResult() {
-    return result;
+    return request.getResult();
   }
 
   /** Sends the leading chunks of a large payload, and then the prepare in an entry of its own. */
@@ -118,10 +114,10 @@ final class PrepareAttempts {
     List<ShardCommand> commands = new ArrayList<>();
     List<LockSet> locks = new ArrayList<>();
     for (PrepareAttempts attempts : active) {
-      attempts.lastSendNanos = System.nanoTime();
       commands.add(attempts.write.createPrepare(attempts.transaction));
-      if (!attempts.write.table().isIndexStorage()) {
-        locks.add(attempts.write.locks());
+      long[] keys = attempts.write.lockKeys();
+      if (!attempts.write.table().isIndexStorage() && (keys == null || keys.length > 0)) {
+        locks.add(new LockSet(attempts.transaction, attempts.write.table().tableId(), keys));
       }
     }
     PrepareAttempts first = active.getFirst();
@@ -146,7 +142,11 @@ final class PrepareAttempts {
       case CommandResult.Accepted _ -> request.succeed(() -> acceptanceListener.accept(entry));
       case CommandResult.Failed failed -> reportRejection(failed.toException());
       case CommandResult.Conflict _ -> throw SqlException.createConcurrentUpdate(null);
-      case CommandResult.Blocked blocked -> retryLater(blocked);
+      case CommandResult.Blocked blocked -> {
+        var _ =
+            CompletableFuture.runAsync(() -> sendAfterLock(blocked), Thread::startVirtualThread)
+                .whenComplete((_, cause) -> failIfPresent(cause));
+      }
     }
   }
 
@@ -176,81 +176,63 @@ final class PrepareAttempts {
         : rejection;
   }
 
-  private void retryLater(CommandResult.Blocked blocked) {
+  /** Takes the write's keys from their queues, which it then keeps until its statement ends. */
+  private void sendAfterLock(CommandResult.Blocked blocked) {
     if (waits.isReordering() && !isBuffered) {
       throw SqlException.createConcurrentUpdate(null);
     }
-    if (expectsLock() && blocked.equals(releasedLock)) {
+    delayRepetition(blocked);
+    checkRequest();
+    long[] keys = Objects.requireNonNullElse(write.lockKeys(), new long[0]);
+    RowLockRequest.Target target =
+        new RowLockRequest.Target(keys, blocked, null, List.of(), 0, false);
+    if (!rowLocks.lockKeys(
+        write.statementNumber(), Map.of(shardId, target), createPolicy(), expectsLock())) {
       throw createLostLockFailure();
     }
     if (backoffMillis == 0) {
-      firstBlockedNanos = System.nanoTime();
-    } else if (waits.hasWaitExpired(firstBlockedNanos, DEFAULT_LOCK_TIMEOUT)) {
+      releaseNanos = System.nanoTime();
+    }
+    // The entry must carry the outcome of the holder.
+    var _ = Futures.await(gateway.readMetadata());
+    sendEntry(List.of(this));
+  }
+
+  /** A replica with a corrupt file can name a holder whose prepare is not pending. */
+  private void delayRepetition(CommandResult.Blocked blocked) {
+    if (!blocked.equals(releasedLock)) {
+      releasedLock = blocked;
+      backoffMillis = 0;
+      return;
+    }
+    if (System.nanoTime() - releaseNanos > MAX_REPETITION_TIME.toNanos()) {
       throw createConflict(
           "a row of \"" + write.table().name() + "\" that another transaction has locked");
     }
-    waits.setWait(this, new LockStatus.Wait(null, List.of(blocked.holder())));
-    if (request.getResult().isDone()) {
-      finishWait();
-    }
-    switch (reportWait(blocked)) {
-      case WAIT -> {}
-      case REQUEUE ->
-          throw DeadlockBreaker.createFailure(
-              ConflictReason.STATEMENT_DEADLOCK, write.table().name());
-      case FAIL -> throw DeadlockBreaker.createFailure(write.table().name());
-    }
-    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstBlockedNanos);
-
-    // A deadlock probe advances by one transaction for each attempt.
-    boolean isUrgent = write.deletedRowIds().length > 1 && waitedMillis < URGENT_WAIT_MILLIS;
-    backoffMillis =
-        Math.min(2 * backoffMillis + 1, isUrgent ? MAX_URGENT_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS);
-    var _ =
-        (expectsLock() || blocked.equals(releasedLock)
-                ? Futures.delay(backoffMillis).thenApply(_ -> false)
-                : channel.awaitLock(blocked, backoffMillis))
-            .thenCompose(
-                isHeld ->
-                    gateway
-                        .readMetadata()
-                        .thenRun(
-                            () ->
-                                continueWait(
-                                    blocked, isHeld && !channel.carriesCommit(blocked.holder()))))
-            .whenComplete((_, cause) -> failIfPresent(cause));
+    backoffMillis = Math.min(2 * backoffMillis + 1, MAX_BACKOFF_MILLIS);
+    Futures.await(Futures.delay(backoffMillis));
   }
 
-  private DeadlockBreaker.Action reportWait(CommandResult.Blocked blocked) {
-    // The holder may have taken a table row whose lock this transaction has lost. The write of that
-    // row then ends this transaction, so the holder must not fail for the cycle.
-    if (expectsLock() || (write.table().isIndexStorage() && waits.hasUnconfirmedLocks())) {
-      return DeadlockBreaker.Action.WAIT;
-    }
+  private RowLockWait.Policy createPolicy() {
     int restartStatement = waits.getRestartStatement();
-    DeadlockBreaker.RowWaiter waiter =
-        new DeadlockBreaker.RowWaiter(
-            transaction,
-            write.statementNumber(),
-            !isBuffered && write.statementNumber() >= restartStatement
-                ? restartStatement
-                : Integer.MAX_VALUE,
-            waits::isRolledBack);
-    return gateway.getDeadlockBreaker().reportWait(waiter, blocked, firstBlockedNanos);
+    return new RowLockWait.Policy(
+        write.table().name(),
+        !isBuffered && write.statementNumber() >= restartStatement
+            ? restartStatement
+            : Integer.MAX_VALUE,
+        this::checkRequest,
+        // The holder may have taken a table row whose lock this transaction has lost. The write of
+        // that row then ends this transaction, so the holder must not fail for the cycle.
+        () -> !expectsLock() && !(write.table().isIndexStorage() && waits.hasUnconfirmedLocks()));
   }
 
-  private void continueWait(CommandResult.Blocked blocked, boolean isHeld) {
-    releasedLock = isHeld ? null : blocked;
-    if (!isHeld || System.nanoTime() - lastSendNanos > RESEND_INTERVAL.toNanos()) {
-      sendEntry(List.of(this));
-    } else if (request.mayContinue()) {
-      retryLater(blocked);
+  private void checkRequest() {
+    if (!request.mayContinue()) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the write was abandoned by its transaction");
     }
   }
 
-  private void finishWait() {
-    waits.finishWait(this, firstBlockedNanos);
-  }
+
 
   private void failIfPresent(@Nullable Throwable cause) {
     if (cause != null) {

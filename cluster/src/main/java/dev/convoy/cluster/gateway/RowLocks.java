@@ -1,78 +1,355 @@
 package dev.convoy.cluster.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.LockedRows;
-import dev.convoy.cluster.ShardMap;
+import dev.convoy.cluster.gateway.RowLockRequest.Target;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.cluster.shard.GroupReadToken;
-import dev.convoy.cluster.shard.KeyLookupService;
 import dev.convoy.cluster.shard.ReadToken;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
+import dev.convoy.cluster.shard.RowLockProtocol;
+import dev.convoy.cluster.shard.RowLockProtocol.Grant;
+import dev.convoy.runtime.Limits;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.Cancellation;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** The keys that one transaction has locked in the memory of the shards' leaders. */
+/**
+ * The keys that one transaction has locked in the memory of the shards' leaders. A leader learns of
+ * a release only once it reports a waiter, or when many are due. Thread-safe.
+ */
 final class RowLocks {
+  private static final int MAX_UNSENT_KEY_COUNT = 1 << 14;
+
+  /** A request takes as much of a leader's memory as this many keys. */
+  private static final int KEYS_PER_REQUEST = 8;
+
   private final Gateway gateway;
-  private final TransactionContext context;
+  private final RowLockClient client;
+  private final TransactionId transaction;
+  private final LockWaits waits;
+  private final Runnable failureCheck;
+
+  /** The requests that are not released, by number. */
+  @GuardedBy("this")
+  private final NavigableMap<Integer, RowLockRequest> requests = new TreeMap<>();
+
+  /** The requests whose locks the end of the statement releases, except those of written keys. */
+  @GuardedBy("this")
+  private final List<StatementRequest> statementRequests = new ArrayList<>();
+
+  @GuardedBy("this")
+  private final List<RowLockRequest.Release> unsentReleases = new ArrayList<>();
+
+  @GuardedBy("this")
+  private int unsentKeyCount;
+
+  @GuardedBy("this")
+  private int lastNumber;
+
+
+  @GuardedBy("this")
+  private @Nullable Long firstHoldNanos;
+
+  @GuardedBy("this")
+  private boolean isClosed;
 
   /** Names the snapshot and the prepares of this transaction that a shard's rows must include. */
   interface TokenFactory {
     ReadToken createToken(MetadataSnapshot metadata, int groupId);
   }
 
-  RowLocks(Gateway gateway, TransactionContext context) {
+  /** {@code written} has the indexes of those {@code keys} that stay locked. */
+  private record StatementRequest(RowLockRequest request, long[] keys, BitSet written) {}
+
+  /** {@code failureCheck} ends the waits of a statement by throwing. */
+  RowLocks(Gateway gateway, TransactionId transaction, LockWaits waits, Runnable failureCheck) {
     this.gateway = gateway;
-    this.context = context;
+    client = gateway.getRowLockClient();
+    this.transaction = transaction;
+    this.waits = waits;
+    this.failureCheck = failureCheck;
   }
 
   /**
    * Locks the keys of {@code reads}, also absent ones, with one request for each shard, and returns
    * their current rows. The locks last until the transaction ends or {@code statementNumber} is
-   * rolled back. Until this returns, an earlier request may take some of them, which only prolongs
-   * the call.
+   * rolled back. Until this returns, another request may take some of them, which only prolongs the
+   * call.
    *
-   * <p>The requests leave with the snapshot of the current statement. The rows also include the
+   * <p>The requests leave with {@code metadata}. The rows also include the
    * commits of {@code snapshot}, which may still be on its way. Afterwards this node's latest
    * metadata has the commit of each row that has changed.
    */
   LockedRows lockRows(
       int statementNumber,
+ MetadataSnapshot metadata,
       List<KeyedRead> reads,
       CompletableFuture<MetadataSnapshot> snapshot,
       TokenFactory tokens) {
-    MetadataSnapshot metadata = Futures.await(snapshot);
-    ShardMap shardMap = context.getMetadata().shardMap();
-    List<List<Batch>> rowsByRead = new ArrayList<>();
-    for (KeyedRead read : reads) {
-      List<CompletableFuture<Supplier<BatchSource>>> lookups = new ArrayList<>();
-      read.partitionKeys(shardMap.shardCount(), 0)
-          .forEach(
-              (shardIndex, keys) -> {
-                int groupId = shardMap.getGroupId(shardIndex);
-                GroupReadToken token =
-                    new GroupReadToken(groupId, tokens.createToken(metadata, groupId));
-                lookups.add(
-                    gateway
-                        .getKeyLookups()
-                        .startLookup(
-                            new KeyLookupService.Lookup(
-                                token, read.table(), read.ordinals(), keys)));
-              });
-      List<Batch> batches = new ArrayList<>();
-      for (Supplier<BatchSource> lookup : Futures.await(Futures.collectAll(lookups))) {
-        try (BatchSource rows = lookup.get()) {
-          for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-            batches.add(batch.copy());
+    return lockRows(statementNumber, metadata, reads, snapshot, tokens, false, null);
+  }
+
+  /**
+   * As the other form. The end of the statement releases the keys that it has not {@linkplain
+   * #recordWrites written}. See {@link dev.convoy.cluster.Transaction#lockRows} for {@code
+   * neededReads}.
+   */
+  LockedRows lockStatementRows(
+ int statementNumber, MetadataSnapshot metadata,      List<KeyedRead> reads, TokenFactory tokens, @Nullable Supplier<List<KeyedRead>> neededReads) {
+    return lockRows(
+statementNumber, metadata,
+        reads,
+        CompletableFuture.completedFuture(metadata),
+        tokens,
+        true,
+        neededReads);
+  }
+
+  private LockedRows lockRows(
+      int statementNumber,
+ MetadataSnapshot metadata,
+      List<KeyedRead> reads,
+      CompletableFuture<MetadataSnapshot> snapshot,
+      TokenFactory tokens,
+      boolean isForStatement,
+      @Nullable Supplier<List<KeyedRead>> neededReads) {
+    long rank = client.createRank();
+    RowLockRequest replaced = null;
+    while (true) {
+      LockedReads plan = new LockedReads(reads, metadata, tokens);
+      RowLockRequest request = startRequest(statementNumber, rank, plan.getTargets());
+      if (replaced != null) {
+        releaseRequest(replaced);
+      }
+      boolean isHeld = false;
+      try (RowLockWait wait = createWait(request, createStatementPolicy(plan.getTableName()))) {
+        while (!isHeld && replaced != request) {
+          Map<Integer, Grant> grants = wait.awaitGrants(neededReads != null);
+          if (grants == null) {
+            List<KeyedRead> needed = requireNonNull(neededReads).get();
+            neededReads = null;
+            if (countKeys(needed) < countKeys(reads)) {
+              reads = needed;
+              replaced = request;
+              rank = request.getRank();
+            }
+          } else {
+            isHeld =
+                plan.requestMissingRows(request, grants, Futures.await(snapshot))
+                    && request.tryHold(grants);
+            if (isHeld) {
+              recordHold(request, isForStatement ? plan.listKeys() : null);
+              LockedRows rows = plan.collectRows(grants);
+              if (rows.hasChanged()) {
+                var _ = Futures.await(gateway.readMetadata());
+              }
+              return rows;
+            }
+          }
+        }
+      } finally {
+        if (!isHeld && replaced != request) {
+          releaseRequest(request);
+        }
+      }
+    }
+  }
+
+  private static int countKeys(List<KeyedRead> reads) {
+    return reads.stream().mapToInt(read -> read.keys().getRowCount()).sum();
+  }
+
+  RowLockWait.Policy createStatementPolicy(String tableName) {
+    return new RowLockWait.Policy(
+        tableName,
+        waits.getRestartStatement(),
+        () -> {
+          Cancellation.checkCancellation();
+          failureCheck.run();
+        },
+        () -> true);
+  }
+
+  /**
+   * Locks keys until the current statement ends, and reads nothing. With {@code stopsAtHolder}, it
+   * returns false instead of waiting long for a transaction that holds one.
+   */
+  boolean lockKeys(
+      int statementNumber,
+      Map<Integer, Target> targetsByGroup,
+      RowLockWait.Policy policy,
+      boolean stopsAtHolder) {
+    RowLockRequest request = startRequest(statementNumber, client.createRank(), targetsByGroup);
+    boolean isHeld = false;
+    try (RowLockWait wait = createWait(request, policy)) {
+      while (!isHeld) {
+        Map<Integer, Grant> grants = wait.awaitGrants(stopsAtHolder);
+        if (grants == null) {
+          return false;
+        }
+        isHeld = request.tryHold(grants);
+      }
+      recordHold(request, new long[0]);
+      return true;
+    } finally {
+      if (!isHeld) {
+        releaseRequest(request);
+      }
+    }
+  }
+
+  private RowLockWait createWait(RowLockRequest request, RowLockWait.Policy policy) {
+    return new RowLockWait(gateway, waits, request, policy);
+  }
+
+  private RowLockRequest startRequest(
+      int statementNumber, long rank, Map<Integer, Target> targetsByGroup) {
+    RowLockRequest request;
+    synchronized (this) {
+      if (lastNumber == 0 && !isClosed) {
+        client.register(transaction, this);
+      }
+      request = new RowLockRequest(client, transaction, ++lastNumber, statementNumber, rank, targetsByGroup);
+      requests.put(lastNumber, request);
+    }
+    request.queueAt(rank);
+    return request;
+  }
+
+  /** {@code statementKeys} is null if the request outlasts its statement. */
+  private synchronized void recordHold(RowLockRequest request, long @Nullable [] statementKeys) {
+    if (firstHoldNanos == null) {
+      firstHoldNanos = System.nanoTime();
+    }
+    if (statementKeys != null) {
+      statementRequests.add(new StatementRequest(request, statementKeys, new BitSet()));
+    }
+  }
+
+  /** Keeps the locks on {@code keys} beyond the current statement. */
+  synchronized void recordWrites(Supplier<long[]> keys) {
+    long[] written = null;
+    for (StatementRequest held : statementRequests) {
+      if (held.keys().length > 0) {
+        written = written == null ? keys.get() : written;
+        for (long key : written) {
+          int index = Arrays.binarySearch(held.keys(), key);
+          if (index >= 0) {
+            held.written().set(index);
           }
         }
       }
-      rowsByRead.add(batches);
     }
-    return new LockedRows(rowsByRead, false);
+  }
+
+
+  /** Releases the keys that the statement has not written. Its prepares keep their own rows. */
+  synchronized void finishStatement() {
+    for (StatementRequest held : statementRequests) {
+      if (held.written().isEmpty()) {
+        releaseRequest(held.request());
+      } else if (held.written().cardinality() < held.keys().length) {
+        addUnsentReleases(
+            held.request()
+                .retainKeys(key -> held.written().get(Arrays.binarySearch(held.keys(), key))));
+      }
+    }
+    statementRequests.clear();
+  }
+
+  /**
+   * Call when the writes from {@code firstStatement} on are discarded. Their locks stay until the
+   * statement ends, so that its next attempt meets no conflict.
+   */
+  synchronized void discardWrites(int firstStatement) {
+    statementRequests.removeIf(held -> held.request().getStatementNumber() >= firstStatement);
+    for (RowLockRequest request : listRequestsFrom(firstStatement)) {
+      statementRequests.add(new StatementRequest(request, new long[0], new BitSet()));
+    }
+  }
+
+  /** Releases the locks of the statements from {@code firstStatement} on. */
+  synchronized void releaseStatements(int firstStatement) {
+    statementRequests.removeIf(held -> held.request().getStatementNumber() >= firstStatement);
+    listRequestsFrom(firstStatement).forEach(this::releaseRequest);
+  }
+
+  @GuardedBy("this")
+  private List<RowLockRequest> listRequestsFrom(int firstStatement) {
+    return requests.values().stream()
+        .filter(request -> request.getStatementNumber() >= firstStatement)
+        .toList();
+  }
+
+  private synchronized void releaseRequest(RowLockRequest request) {
+    requests.remove(request.getNumber());
+    addUnsentReleases(request.release());
+  }
+
+  @GuardedBy("this")
+  private void addUnsentReleases(List<RowLockRequest.Release> releases) {
+    for (RowLockRequest.Release release : releases) {
+      unsentReleases.add(release);
+      unsentKeyCount += KEYS_PER_REQUEST + release.keyCount();
+    }
+if (unsentKeyCount > Limits.getLimit("unsent row lock releases", 1, MAX_UNSENT_KEY_COUNT)) {
+      unsentReleases.stream()
+          .collect(
+              Collectors.groupingBy(
+                  RowLockRequest.Release::groupId,
+                  Collectors.mapping(RowLockRequest.Release::retained, Collectors.toList())))
+          .forEach(
+              (groupId, retained) ->
+                  client.tellLeader(groupId, new RowLockProtocol.Release(transaction, retained)));
+      unsentReleases.clear();
+      unsentKeyCount = 0;
+    }
+  }
+
+  synchronized @Nullable RowLockRequest findRequest(int number) {
+    return requests.get(number);
+  }
+
+  /** Moves the requests that are not yet held to the ends of their queues. */
+  synchronized void requeueRequests() {
+    requests.values().forEach(request -> request.queueAt(client.createRank()));
+  }
+
+  synchronized void handleContention(RowLockProtocol.Contention contention) {
+    RowLockRequest request = requests.get(contention.number());
+    if (request != null) {
+      request.handleContention(contention);
+    } else {
+      client.tellLeader(
+          contention.groupId(),
+          new RowLockProtocol.Release(
+              contention.transaction(),
+              List.of(new RowLockProtocol.Retained(contention.number(), new long[0]))));
+    }
+  }
+
+  /** Call once the transaction has ended. The leaders learn that from its outcome. */
+  synchronized void close() {
+    isClosed = true;
+    if (lastNumber > 0) {
+      client.unregister(transaction);
+    }
+    if (firstHoldNanos != null) {
+      client.countHold(System.nanoTime() - firstHoldNanos);
+    }
   }
 }

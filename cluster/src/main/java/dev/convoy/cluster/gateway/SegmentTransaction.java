@@ -53,7 +53,7 @@ public final class SegmentTransaction implements AutoCloseable {
                 payload,
                 new long[0],
                 false,
-                new LockSet(table.tableId(), null),
+                null,
                 null));
     ShardMap shardMap = snapshot.getShardMap();
     for (int groupId :

@@ -44,16 +44,7 @@ final class ShardChannel {
     return append(commands, new ShardClient.Options(locks, cancellation));
   }
 
-  /** See {@link ShardClient#awaitLock}. */
-  CompletableFuture<Boolean> awaitLock(CommandResult.Blocked lock, long timeoutMillis) {
-    return shards.awaitLock(groupId, lock, timeoutMillis);
-  }
 
-  /** Returns whether the next entry would carry the commit of {@code transaction}. */
-  boolean carriesCommit(TransactionId transaction) {
-    return metadataReader.getLatestMetadata().getResolution(groupId).outcomes().stream()
-        .anyMatch(outcome -> outcome.transaction().equals(transaction));
-  }
 
   /** See {@link ShardClient#appendChunk}. */
   CompletableFuture<ShardReply.Applied> sendChunk(

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.lock.RowKeys;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * found. They tell which of its writes cannot fail. Not thread-safe.
  */
 final class StatementLocks {
-  /** The id of the row with each of the {@link KeyHashes}; null if the key is absent. */
+  /** The id of the row with each of the {@link RowKeys}; null if the key is absent. */
   private final Map<Long, @Nullable Long> rowIdsByKey = new HashMap<>();
 
   private final Map<Long, Long> keysByRowId = new HashMap<>();

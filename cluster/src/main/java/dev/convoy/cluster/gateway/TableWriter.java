@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.lock.RowKeys;
+import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.ShardMap;
@@ -57,8 +59,6 @@ final class TableWriter {
   /** Smaller buffers are encoded faster than another thread wakes. */
   private static final long MAX_INLINE_BYTES = 32 << 10;
 
-  /** A larger write locks its whole table in the queue of its leader. */
-  private static final int MAX_LOCK_COUNT = 4096;
 
   private final Gateway gateway;
   private final Participants participants;
@@ -132,6 +132,20 @@ final class TableWriter {
     insertedRowCount.add(rows.getRowCount());
   }
 
+  /** As {@link #deleteRows(Vector, int[])}, for rows on which another transaction may have a lock. */
+  void deleteAddressedRows(Batch addresses, int[] shardIndexes) {
+    long[] keys = RowKeys.hashAddresses(table, addresses);
+    routeRows(
+        shardIndexes,
+        (buffer, indexes, offset, count) -> {
+          synchronized (buffer) {
+            buffer.addLockKeys(keys, indexes, offset, count);
+            buffer.addDeletes(addresses.getVector(0), indexes, offset, count, false);
+          }
+        });
+    deletedRowCount.add(shardIndexes.length);
+  }
+
   void deleteRows(Vector rowIds, int[] shardIndexes) {
     routeRows(
         shardIndexes,
@@ -174,10 +188,16 @@ final class TableWriter {
   }
 
   /** Queues the check that no other transaction has deleted these rows. */
-  void checkRows(Vector rowIds, int[] shardIndexes) {
+  void checkRows(Batch addresses, int[] shardIndexes) {
+    long[] keys = RowKeys.hashAddresses(table, addresses);
     routeRows(
         shardIndexes,
-        (buffer, indexes, offset, count) -> buffer.addChecks(rowIds, indexes, offset, count));
+        (buffer, indexes, offset, count) -> {
+          synchronized (buffer) {
+            buffer.addLockKeys(keys, indexes, offset, count);
+            buffer.addChecks(addresses.getVector(0), indexes, offset, count);
+          }
+        });
   }
 
   /** Queues everything that is buffered. */
@@ -258,32 +278,12 @@ final class TableWriter {
     }
   }
 
-  /** An inserted row locks its primary key and, in an index, its id. */
-  private LockSet computeLocks(Batch rows, long[] deletedIds) {
-    int rowCount = table.isIndexStorage() || !table.primaryKey().isEmpty() ? rows.getRowCount() : 0;
-    if (rowCount + deletedIds.length > MAX_LOCK_COUNT) {
-      return new LockSet(table.tableId(), null);
-    }
-    int idOffset = table.isIndexStorage() && !table.primaryKey().isEmpty() ? rowCount : 0;
-    long[] keys = new long[idOffset + rowCount + deletedIds.length];
-    for (int ordinal : table.primaryKey()) {
-      FlatVector column = rows.getVector(ordinal).flatten();
-      for (int row = 0; row < rowCount; row++) {
-        keys[row] = VectorHasher.combineHashes(keys[row], VectorHasher.hashRow(column, row));
-      }
-    }
-    if (table.isIndexStorage()) {
-      long[] insertedIds =
-          ((LongVector) rows.getVector(rows.getColumnCount() - 1).flatten()).getValues();
-      for (int row = 0; row < rowCount; row++) {
-        keys[idOffset + row] = RowIds.getOriginal(insertedIds[row]);
-      }
-    }
-    for (int i = 0; i < deletedIds.length; i++) {
-      keys[idOffset + rowCount + i] = RowIds.getOriginal(deletedIds[i]);
-    }
-    Arrays.sort(keys);
-    return new LockSet(table.tableId(), keys);
+  /** The rows of an index, and copied ones, are locked only by their prepares. */
+  private long[] computeLockKeys(Batch insertedRows, long[] addressedKeys) {
+    return RowKeys.sortDistinct(
+        table.isIndexStorage() || hasCopiedRows || table.primaryKey().isEmpty()
+            ? addressedKeys
+            : Longs.concat(addressedKeys, RowKeys.hashRows(table, insertedRows)));
   }
 
   private boolean isReplicated() {
@@ -319,6 +319,7 @@ final class TableWriter {
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
 
+    private final LongVector lockKeys = new LongVector(SqlType.BIGINT);
     private int repeatedDeleteCount;
     private long byteCount;
     private @Nullable LongVector replacedIds;
@@ -370,6 +371,12 @@ final class TableWriter {
     synchronized void addChecks(Vector rowIds, int[] indexes, int offset, int count) {
       checkedRowIds.appendSelected(rowIds, indexes, offset, count);
       sendIfFull();
+    }
+
+    synchronized void addLockKeys(long[] keys, int[] indexes, int offset, int count) {
+      for (int i = offset; i < offset + count; i++) {
+        lockKeys.appendLong(keys[indexes[i]]);
+      }
     }
 
     private int countRowIds() {
@@ -467,6 +474,7 @@ final class TableWriter {
               : Arrays.stream(checkedRowIds.getValues(), 0, checkedRowIds.getRowCount())
                   .distinct()
                   .toArray();
+      long[] addressedKeys = Arrays.copyOf(lockKeys.getValues(), lockKeys.getRowCount());
       int writeNumber = lastWriteNumber.incrementAndGet();
       int writingStatement = statementNumber.getAsInt();
       CommitRequest.TableChange change =
@@ -486,7 +494,7 @@ final class TableWriter {
             payload,
             checkedIds,
             isDeleteOptional,
-            computeLocks(batch, rowIds),
+            computeLockKeys(batch, addressedKeys),
             null);
       };
     }
@@ -502,6 +510,7 @@ final class TableWriter {
       deletedRowIds.clear();
       repeatedDeleteCount = 0;
       checkedRowIds.clear();
+      lockKeys.clear();
       byteCount = 0;
     }
   }

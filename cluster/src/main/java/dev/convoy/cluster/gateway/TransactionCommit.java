@@ -81,6 +81,7 @@ final class TransactionCommit {
   void abortUnlessCommitted() {
     Participants participants = context.findParticipants().orElse(null);
     if (participants != null && !isCommitSent) {
+      gateway.getRowLockClient().reportAbort(participants.getTransaction());
       gateway.getLease().finishTransaction(participants.getTransaction());
       if (!isEmpty) {
         gateway.countAbort();

@@ -92,6 +92,10 @@ final class TransactionContext {
     return lockWaits;
   }
 
+  Optional<RowLocks> findRowLocks() {
+ return findParticipants().map(Participants::getRowLocks);
+}
+
   int getStatementNumber() {
     return statementNumber;
   }

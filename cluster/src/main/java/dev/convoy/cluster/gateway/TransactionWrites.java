@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.lock.RowKeys;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.CommitRequest;
@@ -46,7 +47,6 @@ final class TransactionWrites {
   /** Null until the transaction writes. */
   private volatile @Nullable WriteBuffer buffer;
 
-  private final Set<Long> reservedTableIds = new HashSet<>();
   private volatile @Nullable Long shardMapVersion;
 
   /** The number of shards that hold each row of a written replicated table, by table id. */
@@ -76,7 +76,10 @@ final class TransactionWrites {
   void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
       if (!table.primaryKey().isEmpty() && !isBufferEmpty()) {
-        flushIfBuffered(KeyHashes.hashRows(table, rows));
+        flushIfBuffered(RowKeys.hashRows(table, rows));
+      }
+      if (!table.primaryKey().isEmpty()) {
+        context.getParticipants().getRowLocks().recordWrites(() -> RowKeys.hashRows(table, rows));
       }
       getWriter(table).insertRows(rows, table.shardKey());
     }
@@ -112,24 +115,11 @@ final class TransactionWrites {
   /** See {@link IndexedTableWriter#replaceRows}. */
   void replaceRows(TableDescriptor table, Batch keys, @Nullable Batch newRows) {
     if (keys.getRowCount() > 0) {
-      awaitReservations(table, keys.getVector(1));
+      context.getParticipants().getRowLocks().recordWrites(() -> RowKeys.hashAddresses(table, keys));
       getWriter(table).replaceRows(keys, newRows);
     }
   }
 
-  private void awaitReservations(TableDescriptor table, @Nullable Vector shardKeys) {
-    if (!reservedTableIds.contains(table.tableId())
-        && !gateway
-            .getReservations()
-            .awaitRelease(
-                context.getCommittedSchema(),
-                table.tableId(),
-                shardKeys,
-                context.getParticipants())) {
-      // The holder waits for this transaction, so each further wait would be a deadlock too.
-      reservedTableIds.add(table.tableId());
-    }
-  }
 
   void checkRows(TableDescriptor table, Batch keys) {
     if (keys.getRowCount() > 0) {
@@ -156,7 +146,6 @@ final class TransactionWrites {
       return OptionalLong.empty();
     }
     flushBuffer();
-    awaitReservations(table, null);
     Runnable beforeWrite =
         () -> {
           checkReads.run();
@@ -170,11 +159,6 @@ final class TransactionWrites {
     return OptionalLong.of(deletes.isEmpty() ? 0 : deletes.getFirst().deletedRowCount());
   }
 
-  /** Returns this transaction's id, for which other writers of the table then wait. */
-  TransactionId ignoreReservations(long tableId) {
-    reservedTableIds.add(tableId);
-    return context.getParticipants().getTransaction();
-  }
 
   void recordChange(CommitRequest.TableChange change) {
     changes.addChange(context.getStatementNumber(), change);
@@ -320,7 +304,7 @@ final class TransactionWrites {
   /** Call before the current statement reads the rows of {@code table} with {@code keys}. */
   void prepareLookup(TableDescriptor table, Batch keys) {
     if (!isBufferEmpty()) {
-      flushIfBuffered(KeyHashes.hashKeys(table, keys));
+      flushIfBuffered(RowKeys.hashKeys(table, keys));
       getBuffer().startLookups();
     }
   }

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.lock.RowKeys;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.runtime.Limits;
@@ -68,7 +69,7 @@ final class WriteBuffer {
   @GuardedBy("this")
   private final List<Entry> entries = new ArrayList<>();
 
-  /** The {@link KeyHashes} of all entries. */
+  /** The {@link RowKeys} of all entries. */
   @GuardedBy("this")
   private final Set<Long> keyHashes = new HashSet<>();
 
@@ -102,7 +103,7 @@ final class WriteBuffer {
   /**
    * Adds writes whose table rows the transaction has locked.
    *
-   * @param hashes the {@link KeyHashes} of these rows
+   * @param hashes the {@link RowKeys} of these rows
    * @param metadata the statement's snapshot, which the caller has pinned
    */
   void addWrites(

@@ -31,6 +31,7 @@ record ClusterMetrics(
     metrics.put(
         "convoy_pending_transactions",
         stores.stream().mapToLong(store -> store.getPendingTransactions().size()).sum());
+    metrics.put("convoy_row_lock_bytes", shardService.getRowLocks().getUsedBytes());
     metrics.put("convoy_disk_full", shardService.getSpareBytes() < 0 ? 1L : 0L);
     metrics.put(
         "convoy_unresolved_outcomes",

@@ -12,7 +12,6 @@ import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.cluster.Resharding;
-import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Sequences;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.Snapshot;
@@ -174,7 +173,8 @@ public final class ClusterNode implements Cluster {
             encodingExecutor,
             resources.getMemoryPool(),
             shardId -> metadata.readFloor(shardId, MetadataClient.TIMEOUT),
-            metadata.getAcceptedLosses());
+            metadata.getAcceptedLosses(),
+ Epochs::getNodeId);
     replicas =
         new LocalReplicas(
             nodeId, host, topology, metadataService, shardService, compactionExecutor);
@@ -201,7 +201,7 @@ public final class ClusterNode implements Cluster {
         new HealthTracker(host, gateway, heartbeats, topology, replicas, shardService, resources);
     gateway.addHeartbeatListener(health::recordClusterHealth);
     gateway.addHeartbeatListener(_ -> history.recordClusterVersion(health.getClusterVersion()));
-    groups = new GroupReconciler(nodeId, host, topology, gateway, metadata, health::isSuspect);
+    groups = new GroupReconciler(nodeId, host, topology, gateway, metadata, shardService.getRowLocks(), health::isSuspect);
     commands =
         new RecoveryCommands(
             transport, exchange, peers, metadata, new LostSwitchSearch(transport, topology, host));
@@ -467,10 +467,6 @@ public final class ClusterNode implements Cluster {
                 .toList()));
   }
 
-  @Override
-  public RowReservation reserveRows(TableDescriptor table) {
-    return gateway.reserveRows(table.tableId());
-  }
 
   @Override
   public Sequences getSequences() {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.shard.RowLockService;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -42,6 +43,7 @@ final class GroupReconciler {
   private final TopologyCache topology;
   private final Gateway gateway;
   private final MetadataClient metadata;
+  private final RowLockService rowLocks;
 
   private final IntPredicate isSuspect;
   private final Map<Integer, Integer> readyRoundCounts = new HashMap<>();
@@ -52,7 +54,9 @@ final class GroupReconciler {
       TopologyCache topology,
       Gateway gateway,
       MetadataClient metadata,
+      RowLockService rowLocks,
       IntPredicate isSuspect) {
+ this.rowLocks = rowLocks;
     this.localNodeId = localNodeId;
     this.host = host;
     this.topology = topology;
@@ -126,8 +130,10 @@ final class GroupReconciler {
     Collections.shuffle(memberIds);
     Optional<Integer> successorId =
         memberIds.stream().filter(id -> isReadyToLead(groupId, leader, id)).findFirst();
-    successorId.ifPresent(leader::transferLeadership);
-    boolean hasSuccessor = successorId.isPresent() || leader.transferToCurrentFollower();
+    successorId.ifPresent(nodeId -> transferLeadership(groupId, leader, nodeId));
+    boolean hasSuccessor =
+        successorId.isPresent()
+            || rowLocks.transferWithLocks(groupId, leader::transferToCurrentFollower);
     while (hasSuccessor && !leader.isFollowing() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
@@ -142,8 +148,18 @@ final class GroupReconciler {
       readyRoundCounts.remove(groupId);
     } else if (readyRoundCounts.merge(groupId, 1, Integer::sum) >= TRANSFER_ROUND_COUNT) {
       readyRoundCounts.remove(groupId);
-      leader.transferLeadership(preferredId);
+      transferLeadership(groupId, leader, preferredId);
     }
+  }
+
+  private void transferLeadership(int groupId, RunningReplica<?> leader, int nodeId) {
+    var _ =
+        rowLocks.transferWithLocks(
+            groupId,
+            () -> {
+              leader.transferLeadership(nodeId);
+              return true;
+            });
   }
 
   private boolean isReadyToLead(int groupId, RunningReplica<?> leader, int nodeId) {

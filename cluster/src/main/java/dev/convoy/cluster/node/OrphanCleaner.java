@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.shard.RowLockService;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.shard.ShardClient;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Aborts the transactions that stay pending on the shards that this node leads although they have
+ * Aborts the transactions that stay pending or hold row locks on the shards that this node leads although they have
  * finished: their gateway died, their abort was lost, or a prepare arrived late. A follower does
  * the same for the transactions that its leader may lack.
  */
@@ -45,23 +46,23 @@ final class OrphanCleaner {
   }
 
   void abortOrphans() {
+    RowLockService rowLocks = shardService.getRowLocks();
     boolean isFullScan = roundCount++ % ROUNDS_PER_FULL_SCAN == 0;
     shardService
         .getRunningReplicas()
         .forEach(
             (groupId, replica) -> {
               Set<TransactionId> contended =
-                  new HashSet<>(replica.getState().drainContendedTransactions());
+                  rowLocks.repeatContentions(groupId);
               if (contended.isEmpty() && !isFullScan) {
                 return;
               }
               ReplicaStore store = replica.getState().getStore();
-              Set<TransactionId> pending =
-                  Set.copyOf(
-                      replica.isLeader()
-                          ? store.getPendingTransactions()
-                          : store.getUncertainTransactions());
-              contended.retainAll(pending);
+              Set<TransactionId> pending = new HashSet<>(rowLocks.listTransactions(groupId));
+              pending.addAll(
+                  replica.isLeader()
+                      ? store.getPendingTransactions()
+                      : store.getUncertainTransactions());
               Set<TransactionId> suspects = new HashSet<>(contended);
               if (isFullScan) {
                 previouslyPending.getOrDefault(groupId, Set.of()).stream()
@@ -73,7 +74,10 @@ final class OrphanCleaner {
                 var _ =
                     metadata
                         .findFinished(suspects, contended)
-                        .thenCompose(finished -> abortUnlessCommitted(groupId, finished))
+                        .thenCompose(finished -> {
+                          rowLocks.releaseEnded(groupId, finished);
+                          return abortUnlessCommitted(groupId, finished.stream().filter(store::isPending).toList());
+                        })
                         .whenComplete((_, _) -> busyGroupIds.remove(groupId));
               }
             });

@@ -65,7 +65,7 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   public static final CatalogMap<Integer, RetainedSnapshot> RETAINED_SNAPSHOTS =
       new CatalogMap<>(CatalogEntry.Retention.class, CatalogEntry.Retention::new);
 
-  /** The id of the node that has reserved rows, by table id. */
+  /** Unused. A catalog of cluster version 5 or earlier may have entries. */
   public static final CatalogMap<Long, Integer> ROW_RESERVATIONS =
       new CatalogMap<>(CatalogEntry.Reservation.class, CatalogEntry.Reservation::new);
 

@@ -88,7 +88,7 @@ public final class KeyLookupService {
             lookup.token(),
             lookup.table(),
             Ints.toArray(lookup.ordinals()),
-            encodeBatch(lookup.keys()));
+            RowCodec.encodeBatch(lookup.keys()));
     if (request.keys().length > ShardClient.MAX_CONTROL_BYTES) {
       return CompletableFuture.failedFuture(
           createLimitFailure(ShardClient.MAX_CONTROL_BYTES + " bytes of keys"));
@@ -103,7 +103,7 @@ public final class KeyLookupService {
                 () ->
                     BatchSource.of(
                         reply.batches().stream()
-                            .map(bytes -> decodeBatch(bytes, lookup.table(), lookup.ordinals()))
+                            .map(bytes -> RowCodec.decodeBatch(bytes, lookup.table(), lookup.ordinals()))
                             .toList()));
   }
 
@@ -114,7 +114,7 @@ public final class KeyLookupService {
             request.token(),
             table,
             Ints.asList(request.ordinals()),
-            decodeBatch(request.keys(), table, table.primaryKey()));
+            RowCodec.decodeBatch(request.keys(), table, table.primaryKey()));
     long startNanos = System.nanoTime();
     Runnable timeoutCheck =
         () -> {
@@ -134,7 +134,7 @@ public final class KeyLookupService {
         if (byteCount > MAX_REPLY_BYTES) {
           throw createLimitFailure(MAX_REPLY_BYTES + " bytes of rows");
         }
-        batches.add(encodeBatch(batch.copy()));
+        batches.add(RowCodec.encodeBatch(batch.copy()));
       }
     }
     return new Reply(batches);
@@ -152,42 +152,6 @@ public final class KeyLookupService {
         new YieldingTask(cancellationCheck));
   }
 
-  private static byte[] encodeBatch(Batch batch) {
-    ByteWriter output = new ByteWriter();
-    BatchCodec.write(batch, output);
-    return output.toByteArray();
-  }
 
-  private static Batch decodeBatch(byte[] bytes, TableDescriptor table, List<Integer> ordinals) {
-    return BatchCodec.read(
-        new ByteReader(bytes),
-        Lists.transform(
-            ordinals,
-            ordinal ->
-                ordinal == TableDescriptor.ROW_ID_ORDINAL
-                    ? SqlType.BIGINT
-                    : table.columns().get(ordinal).type()));
-  }
 
-  /** A segment without a position index is scanned, and virtual threads are not preempted. */
-  private static final class YieldingTask implements ScanTask {
-    private static final long SLICE_NANOS = 2_000_000;
-
-    private final Runnable cancellationCheck;
-    private long sliceStartNanos = System.nanoTime();
-
-    YieldingTask(Runnable cancellationCheck) {
-      this.cancellationCheck = cancellationCheck;
-    }
-
-    @Override
-    @SuppressWarnings("ThreadPriorityCheck")
-    public void checkpoint() {
-      cancellationCheck.run();
-      if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
-        Thread.yield();
-        sliceStartNanos = System.nanoTime();
-      }
-    }
-  }
 }

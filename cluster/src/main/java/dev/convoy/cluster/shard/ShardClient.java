@@ -1,5 +1,7 @@
 package dev.convoy.cluster.shard;
 
+import java.util.function.BooleanSupplier;
+import dev.convoy.transport.Endpoint;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -59,7 +61,8 @@ public final class ShardClient {
     this.leaders = leaders;
     leaders.relayEndpoints(
         ShardProtocol.APPEND,
-        ShardProtocol.AWAIT_LOCK,
+        RowLockProtocol.CALL,
+        RowLockProtocol.BULK_CALL,
         ShardProtocol.RESERVE,
         ShardProtocol.BULK_APPEND,
         ShardProtocol.MEASURE,
@@ -108,19 +111,23 @@ public final class ShardClient {
         .thenApply(reply -> requireApplied(groupId, reply));
   }
 
-  /**
-   * Completes once {@code lock} is released, or else after the timeout, with whether it is still
-   * held.
-   */
-  public CompletableFuture<Boolean> awaitLock(
-      int groupId, CommandResult.Blocked lock, long timeoutMillis) {
-    ShardProtocol.LockWait request = new ShardProtocol.LockWait(groupId, lock, timeoutMillis);
+  /** With {@code isLarge}, the request and its reply travel on the bulk connections. */
+  public CompletableFuture<RowLockProtocol.Reply> callRowLocks(
+      int groupId, RowLockProtocol.Request request, boolean isLarge, BooleanSupplier isAbandoned) {
+    RowLockProtocol.Part part = new RowLockProtocol.Part(groupId, RecordCodec.encode(request));
+    Endpoint<RowLockProtocol.Part, RowLockProtocol.Part> endpoint =
+        isLarge || part.body().length > MAX_CONTROL_BYTES
+            ? RowLockProtocol.BULK_CALL
+            : RowLockProtocol.CALL;
     return leaders
         .callQueued(
             groupId,
             TIMEOUT,
-            attempt -> attempt.send(ShardProtocol.AWAIT_LOCK, request, REPLY_TIMEOUT))
-        .thenApply(ShardProtocol.LockState::isHeld);
+            attempt ->
+                isAbandoned.getAsBoolean()
+                    ? CompletableFuture.<RowLockProtocol.Part>failedFuture(createCancellationFailure())
+                    : attempt.send(endpoint, part, REPLY_TIMEOUT))
+        .thenApply(reply -> RecordCodec.decode(reply.body(), RowLockProtocol.Reply.class));
   }
 
   private static ShardReply.Applied requireApplied(int groupId, ShardReply reply) {

@@ -16,8 +16,6 @@ final class ShardProtocol {
       new Endpoint<>("shard.append", TrafficClass.CONTROL, Append.class, ShardReply.class);
   static final Endpoint<Append, ShardReply> BULK_APPEND =
       new Endpoint<>("shard.bulkAppend", TrafficClass.BULK, Append.class, ShardReply.class);
-  static final Endpoint<LockWait, LockState> AWAIT_LOCK =
-      new Endpoint<>("shard.awaitLock", TrafficClass.CONTROL, LockWait.class, LockState.class);
   static final Endpoint<Summarize, TableSummary> SUMMARIZE =
       new Endpoint<>("shard.summarize", TrafficClass.BULK, Summarize.class, TableSummary.class);
 
@@ -39,12 +37,7 @@ final class ShardProtocol {
   record Append(
       int groupId, long ticketId, boolean hasInserts, byte[] entry, List<LockSet> locks) {}
 
-  /** Asks the leader to reply once {@code lock} is released, or after the timeout. */
-  @Tag("LockWait")
-  record LockWait(int groupId, CommandResult.Blocked lock, long timeoutMillis) {}
 
-  @Tag("LockState")
-  record LockState(boolean isHeld) {}
 
   /** Asks for room for a large entry. The reply comes when the leader has it. */
   @Tag("Reserve")

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import java.util.function.LongToIntFunction;
 import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.ShardSize;
@@ -48,6 +49,7 @@ public final class ShardService {
   private final Map<Integer, ProposalQueue> queues = new ConcurrentHashMap<>();
   private final ReplicaWriteMemory writeMemory;
   private final PendingLossCheck pendingLossCheck;
+  private final RowLockService rowLocks;
   private final int localNodeId;
   private final DiskSpace diskSpace;
   private final Transport transport;
@@ -65,17 +67,14 @@ public final class ShardService {
       Executor summaryExecutor,
       MemoryPool memoryPool,
       IntFunction<CompletableFuture<CommitFloor>> floorReader,
-      AcceptedLosses losses) {
+      AcceptedLosses losses, LongToIntFunction nodeIdsByEpoch) {
     pendingLossCheck = new PendingLossCheck(floorReader, losses);
     writeMemory = new ReplicaWriteMemory(memoryPool);
     this.localNodeId = transport.getLocalNodeId();
     this.transport = transport;
     diskSpace = new DiskSpace(directory);
     transport.registerHandler(ShardProtocol.APPEND, (_, request) -> append(request));
-    transport.registerHandler(
-        ShardProtocol.AWAIT_LOCK,
-        (_, wait) -> getLeader(wait.groupId()).getState().getRowLockWaiters().awaitRelease(wait));
-
+    rowLocks = new RowLockService(transport, this, memoryPool, nodeIdsByEpoch);
     transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
     transport.registerHandler(ShardProtocol.BULK_APPEND, (_, request) -> appendReserved(request));
     transport.registerHandler(
@@ -108,6 +107,10 @@ public final class ShardService {
 
   public void addReplica(int groupId, Replica<ShardState> replica) {
     replicas.put(groupId, replica);
+  }
+
+  public RowLockService getRowLocks() {
+    return rowLocks;
   }
 
   boolean hasReplica(int groupId) {
@@ -167,6 +170,7 @@ public final class ShardService {
   /** Call after the replicas have stopped. The nodes of a warm-up share the pool of their host. */
   public void releaseMemory() {
     writeMemory.updateUsage(List.of());
+    rowLocks.close();
   }
 
   /**
@@ -259,6 +263,7 @@ public final class ShardService {
    * leaderships.
    */
   public void checkReservations() {
+    rowLocks.checkLeaderships();
     windows.forEach(
         (groupId, window) -> {
           if (Optional.ofNullable(replicas.get(groupId))
@@ -299,7 +304,7 @@ public final class ShardService {
     return windows.computeIfAbsent(groupId, _ -> new ByteWindow(WINDOW_BYTES));
   }
 
-  private SqlException createNotLeader(int groupId) {
+  SqlException createNotLeader(int groupId) {
     return Futures.createUnavailable("node " + localNodeId + " does not lead shard " + groupId);
   }
 
@@ -324,7 +329,7 @@ public final class ShardService {
       requireDiskSpace(request.groupId(), leader);
     }
     writeMemory.checkEntry(leader.getState().getStore(), request.entry());
-    return pendingLossCheck.proposeEntry(request, () -> submitEntry(request));
+    return pendingLossCheck.proposeEntry(request, () -> rowLocks.proposeUnlessLocked(request, () -> submitEntry(request)));
   }
 
   private CompletableFuture<ShardReply> submitEntry(ShardProtocol.Append request) {
@@ -358,7 +363,7 @@ public final class ShardService {
     }
   }
 
-  private RunningReplica<ShardState> getLeader(int groupId) {
+  RunningReplica<ShardState> getLeader(int groupId) {
     RunningReplica<ShardState> replica = getRunning(groupId);
     if (!replica.isLeader()) {
       throw createNotLeader(groupId);

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import java.util.function.Consumer;
 import dev.convoy.cluster.migration.shard.LegacyShardLog;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
@@ -37,13 +38,13 @@ public final class ShardState implements ReplicatedState {
   /** The highest version that a skipped entry would have resolved. Not replicated state. */
   private volatile long skippedVersion;
 
-  private final RowLockWaiters rowLockWaiters;
+  private volatile LogPosition appliedPosition = LogPosition.START;
+  private volatile Consumer<ShardEntry> entryListener = _ -> {};
 
   private ShardState(int groupId, BooleanSupplier hasPeers, ReplicaStore store) {
     this.hasPeers = hasPeers;
     this.groupId = groupId;
     this.store = store;
-    rowLockWaiters = new RowLockWaiters(store);
   }
 
   public static Factory<ShardState> createFactory(
@@ -78,13 +79,14 @@ public final class ShardState implements ReplicatedState {
     return store;
   }
 
-  /** Returns and forgets the transactions that have blocked a prepare since the last call. */
-  public Set<TransactionId> drainContendedTransactions() {
-    return rowLockWaiters.drainContendedTransactions();
+  /** Returns the position of an entry that has been applied, usually the last. */
+  LogPosition getAppliedPosition() {
+    return appliedPosition;
   }
 
-  RowLockWaiters getRowLockWaiters() {
-    return rowLockWaiters;
+  /** {@code listener} runs after each entry, before its reply. It must not block. */
+  void setEntryListener(Consumer<ShardEntry> listener) {
+    entryListener = listener;
   }
 
   /** Returns a reader. The token's position must have been applied. */
@@ -111,12 +113,14 @@ public final class ShardState implements ReplicatedState {
 
   @Override
   public Object apply(byte[] command, LogPosition position) {
-    return RecordCodec.isEncodingOf(command, EntryGroup.class)
+    Object reply = RecordCodec.isEncodingOf(command, EntryGroup.class)
         ? new EntryGroup.Replies(
             RecordCodec.decode(command, EntryGroup.class).entries().stream()
                 .map(entry -> applyEntry(entry, position))
                 .toList())
         : applyEntry(command, position);
+    appliedPosition = position;
+    return reply;
   }
 
   public ShardReply applyEntry(byte[] command, LogPosition position) {
@@ -134,13 +138,9 @@ public final class ShardState implements ReplicatedState {
     store.raiseClusterVersion(entry.clusterVersion());
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand shardCommand : entry.commands()) {
-      CommandResult result = store.apply(shardCommand);
-      if (result instanceof CommandResult.Blocked(TransactionId holder, _)) {
-        rowLockWaiters.recordContention(holder);
-      }
-      results.add(result);
+      results.add(store.apply(shardCommand));
     }
-    rowLockWaiters.checkLocks();
+    entryListener.accept(entry);
     return new ShardReply.Applied(position, store.getResolvedVersion(), results);
   }
 

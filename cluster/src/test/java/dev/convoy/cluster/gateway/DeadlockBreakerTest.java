@@ -1,5 +1,8 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.gateway.RowLockClient.Hold;
+import dev.convoy.cluster.shard.RowLockProtocol;
+import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.gateway.DeadlockBreaker.RowWaiter;
@@ -48,21 +51,21 @@ final class DeadlockBreakerTest {
   void ignoresTheProbesOfAnEndedCycle(boolean hasOlderRestarted) {
     TransactionId older = new TransactionId(1, 1);
     TransactionId younger = new TransactionId(1, 2);
-    Blocked runningHolder = new Blocked(new TransactionId(1, 3), 1);
+    List<Blocker> runningHolder = listBlockers(new TransactionId(1, 3), 1);
     try (Transport transport =
         Transport.start(
             new TransportConfiguration(
                 1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
-      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of);
+      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of, (_, _, _) -> new Hold.Firm());
       // With one startNanos for all waits, no unread probe expires on a slow machine.
       long startNanos = System.nanoTime();
       assertThat(
               List.of(
                   breaker.reportWait(
-                      new RowWaiter(younger, 2, 2), new Blocked(older, 1), startNanos),
+                      new RowWaiter(younger, 2, 2), listBlockers(older, 1), startNanos),
                   breaker.reportWait(
                       new RowWaiter(older, 2, 2, statement -> hasOlderRestarted && statement == 1),
-                      new Blocked(younger, hasOlderRestarted ? 1 : 2),
+                      listBlockers(younger, hasOlderRestarted ? 1 : 2),
                       startNanos),
                   breaker.reportWait(
                       hasOlderRestarted
@@ -88,14 +91,14 @@ final class DeadlockBreakerTest {
         Transport.start(
             new TransportConfiguration(
                 1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
-      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of);
+      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of, (_, _, _) -> new Hold.Firm());
       Set<Long> victims = new HashSet<>();
       for (int round = 0; round < roundCount; round++) {
         for (int i = 0; i + 1 < chain.size(); i++) {
           Thread.sleep(reportInterval);
           if (breaker.reportWait(
                   new DeadlockBreaker.RowWaiter(chain.get(i), 2, 2),
-                  new CommandResult.Blocked(chain.get(i + 1), 1),
+                  listBlockers(chain.get(i + 1), 1),
                   continuesWaits ? startNanos : System.nanoTime())
               == DeadlockBreaker.Action.FAIL) {
             victims.add(chain.get(i).sequence());
@@ -104,5 +107,9 @@ final class DeadlockBreakerTest {
       }
       return victims;
     }
+  }
+
+  private static List<Blocker> listBlockers(TransactionId holder, int statementNumber) {
+    return List.of(new Blocker(holder, RowLockProtocol.PREPARE_NUMBER, statementNumber, 0));
   }
 }

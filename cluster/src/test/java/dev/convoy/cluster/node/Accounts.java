@@ -1,5 +1,11 @@
 package dev.convoy.cluster.node;
 
+import java.util.Collections;
+import java.util.HashMap;
+import dev.convoy.cluster.KeyedRead;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,11 +94,28 @@ record Accounts(TestCluster cluster, TableDescriptor table) {
               .filter(values -> values.get(1).equals(id))
               .findFirst()
               .orElseThrow();
-      BatchBuilder keys = new BatchBuilder(List.of(SqlType.BIGINT, SqlType.BIGINT));
-      keys.appendValues(row);
+      BatchBuilder keys = new BatchBuilder(Collections.nCopies(3, SqlType.BIGINT));
+      // The key of a replicated table is not its shard key.
+      keys.appendValues(List.of(row.get(0), id, id));
       transaction.deleteRows(table, keys.toBatch());
       return (Long) row.get(2);
     }
+  }
+
+  /** Locks {@code ids} in a new statement, which stays open, and returns the balances by id. */
+  Map<Long, Long> lock(Transaction transaction, long... ids) {
+    KeyedRead read =
+        new KeyedRead(
+            table, List.of(0, 1), new Batch(ids.length, FlatVector.of(SqlType.BIGINT, Longs.asList(ids))));
+    Map<Long, Long> balances = new HashMap<>();
+    try (Snapshot snapshot = transaction.acquireSnapshot()) {
+      for (Batch rows : transaction.lockRows(snapshot, List.of(read), null).rowsByRead().getFirst()) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+          balances.put((Long) rows.getVector(0).getValue(row), (Long) rows.getVector(1).getValue(row));
+        }
+      }
+    }
+    return balances;
   }
 
   void addToBalance(Transaction transaction, long id, long amount) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.convoy.cluster.IsolationLevel;
-import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlType;
@@ -60,14 +59,4 @@ final class TransactionMemoryTest {
         () -> listStoredTableIds().equals(Set.of(accounts.table().tableId())));
   }
 
-  @Test
-  void reservesFewRowsInLittleMemory() {
-    FlatVector keys = FlatVector.of(SqlType.BIGINT, LongStream.range(0, 2000).boxed().toList());
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long startBytes = threads.getCurrentThreadAllocatedBytes();
-    try (RowReservation reservation = cluster.getNode(1).reserveRows(accounts.table())) {
-      reservation.addRows(keys);
-      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);
-    }
-  }
 }

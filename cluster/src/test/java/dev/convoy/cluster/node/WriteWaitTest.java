@@ -2,7 +2,6 @@ package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -97,15 +96,13 @@ final class WriteWaitTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void endsWaitForReservationAtLockTimeout(boolean isRangeDelete) {
+  void endsWaitForLockedKeyAtLockTimeout(boolean isRangeDelete) {
     cluster = new TestCluster(directory, 1, 1, 1);
     Accounts accounts = Accounts.create(cluster, "accounts");
     accounts.commitInsert(1, 0, 2);
     try (Transaction holder = accounts.begin(1);
-        Transaction writer = accounts.begin(1);
-        RowReservation reservation = cluster.getNode(1).reserveRows(accounts.table())) {
-      reservation.addRows(FlatVector.of(SqlType.BIGINT, List.of(0L)));
-      reservation.publish(holder);
+        Transaction writer = accounts.begin(1)) {
+ accounts.lock(holder, 0);
       if (!isRangeDelete) {
         // An earlier write to the table does not exempt the transaction.
         accounts.addToBalance(writer, 1, 5);
@@ -121,28 +118,27 @@ final class WriteWaitTest {
     }
   }
 
-  /** The holder of a reservation waits for a key of the transaction that waits for it. */
+  /** A statement has locked a row, and waits for a key of the transaction that waits for it. */
   @Test
-  void ignoresReservationThatClosesCycle() {
+  void restartsStatementWhoseLocksCloseCycle() {
     cluster = new TestCluster(directory, 1, 1, 1);
-    Accounts reserved = Accounts.create(cluster, "reserved");
+    Accounts locked = Accounts.create(cluster, "locked");
     Accounts other = Accounts.create(cluster, "other");
-    reserved.commitInsert(1, 0, 1);
-    try (Transaction writer = beginWithKey(other, 1, 0);
-        RowReservation reservation = cluster.getNode(1).reserveRows(reserved.table())) {
-      Transaction holder = reserved.begin(1);
-      reservation.addRows(FlatVector.of(SqlType.BIGINT, List.of(0L)));
-      reservation.publish(holder);
+    locked.commitInsert(1, 0, 1);
+    Transaction holder = locked.begin(1);
+    holder.setRestartPoint(holder.createSavepoint());
+    locked.lock(holder, 0);
+    try (Transaction writer = beginWithKey(other, 1, 0)) {
       CompletableFuture<SqlState> holderCommit = startLastInsert(other, holder, 0);
       CompletableFuture<SqlState> update =
           start(
               () -> {
-                reserved.addToBalance(writer, 0, 5);
+                locked.addToBalance(writer, 0, 5);
                 writer.commit();
               });
       assertThat(update).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
-      assertThat(holderCommit).succeedsWithin(TIMEOUT).isEqualTo(SqlState.UNIQUE_VIOLATION);
+      assertThat(holderCommit).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     }
-    assertThat(reserved.read(1)).isEqualTo(Map.of(0L, 5L));
+    assertThat(locked.read(1)).isEqualTo(Map.of(0L, 5L));
   }
 }

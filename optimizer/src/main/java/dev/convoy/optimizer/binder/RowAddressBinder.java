@@ -21,6 +21,7 @@ public final class RowAddressBinder {
   public static List<Integer> listOrdinals(
       TableDescriptor table, List<IndexDescriptor> indexes, boolean isUpdate) {
     return RowAddress.listOrdinals(
+        table,
         indexes,
         index ->
             SharedCaches.getOrLoad(

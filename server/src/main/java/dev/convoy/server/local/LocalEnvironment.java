@@ -1,5 +1,7 @@
 package dev.convoy.server.local;
 
+import dev.convoy.cluster.LockedRows;
+import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.vector.Batch;
@@ -15,8 +17,14 @@ public interface LocalEnvironment {
    */
   void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer);
 
-  /** Is called before the run reads a stored row. May block, and advance the snapshot. */
-  void prepareFirstLookup(TableDescriptor table, int keyCount);
+  /** Returns whether the statement locks the rows that it looks up with {@code scan}. */
+  boolean locksRows(Scan scan);
+
+  /**
+   * Locks {@code keys} and returns their current rows. Returns null if those are too large. See
+   * {@link dev.convoy.cluster.Transaction#lockRows}. May block, and advance the snapshot.
+   */
+  @Nullable LockedRows lockRows(Scan scan, Batch keys, @Nullable Supplier<Batch> neededKeys);
 
   ResidentRows getResidentRows();
 

@@ -1,5 +1,6 @@
 package dev.convoy.server.local;
 
+import java.util.ArrayList;
 import dev.convoy.optimizer.rewrite.PlainBarriers;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.PlanNode;
@@ -73,7 +74,7 @@ public final class LocalPlan {
     isSmall = false;
     try {
       LocalRun run = new LocalRun(environment, parameters, reservation);
-      LocalResult result = collectRows(run);
+      LocalResult result = run.createResult(collectRows(run));
       isSmall = wasSmall && run.getByteCount() <= MAX_SMALL_BYTES;
       return result;
     } catch (LocalRun.DeclinedException _) {
@@ -90,7 +91,7 @@ public final class LocalPlan {
     return isSmall;
   }
 
-  static Batch applySteps(List<Step> steps, Batch input, LocalRun run) {
+  private static Batch applySteps(List<Step> steps, Batch input, LocalRun run) {
     Batch rows = input;
     for (int index = 0; index < steps.size() && rows.getRowCount() > 0; index++) {
       rows = steps.get(index).apply(rows, run);
@@ -98,22 +99,34 @@ public final class LocalPlan {
     return rows;
   }
 
-  LocalResult collectRows(LocalRun run) {
-    LocalResult result = new LocalResult(run, steps.subList(lookupIndex, steps.size()));
+  /** The last lookup gets all its keys at once, because a statement locks them in one request. */
+  List<Batch> collectRows(LocalRun run) {
+    List<Batch> inputs = new ArrayList<>();
     try (BatchSource input = source.apply(run)) {
       for (int sourceRowCount = 0; ; ) {
         Batch rows = run.compute(() -> Optional.ofNullable(input.readBatch())).orElse(null);
         if (rows == null) {
-          return result;
+          break;
         }
         sourceRowCount += rows.getRowCount();
         LocalRun.declineUnless(sourceRowCount <= MAX_SOURCE_ROW_COUNT);
-        run.setInputRows(new int[rows.getRowCount()]);
-        rows = applySteps(steps.subList(0, lookupIndex), rows, run);
-        if (rows.getRowCount() > 0) {
-          result.addInput(rows);
-        }
+        addCopy(applySteps(steps.subList(0, lookupIndex), rows, run), inputs, run);
       }
+    }
+    if (lookupIndex == steps.size()) {
+      return inputs;
+    }
+    List<Step> laterSteps = steps.subList(lookupIndex + 1, steps.size());
+    List<Batch> outputs = new ArrayList<>();
+    ((LookupJoin) steps.get(lookupIndex))
+        .joinAll(inputs, run, pairs -> addCopy(applySteps(laterSteps, pairs, run), outputs, run));
+    return outputs;
+  }
+
+  private static void addCopy(Batch rows, List<Batch> batches, LocalRun run) {
+    if (rows.getRowCount() > 0) {
+      run.reserveRows(rows);
+      batches.add(rows.copy());
     }
   }
 }

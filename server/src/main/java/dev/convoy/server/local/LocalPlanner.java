@@ -175,7 +175,7 @@ record LocalPlanner(List<Column> parameters, EvaluationContext evaluation) {
                 (Expand)
                     NodeExpressions.mapExpressions(
                         expand, argument -> run.fillParameters(argument, parameters)),
-                BatchSource.of(input.collectRows(run).listBatches()),
+                BatchSource.of(input.collectRows(run)),
                 evaluation));
   }
 

@@ -41,8 +41,9 @@ final class LocalRun {
   private final List<FlatVector> parameters;
   private final MemoryReservation reservation;
   private final Map<Object, Set<Long>> hashesByStep = new HashMap<>();
-  private final Set<LookupJoin> lookups = Sets.newIdentityHashSet();
-  private int[] inputRows = new int[0];
+  private boolean hasReadSnapshot;
+  private boolean hasChangedRows;
+  private int lockedKeyCount;
   private long byteCount;
 
   LocalRun(
@@ -117,33 +118,30 @@ final class LocalRun {
     return hashesByStep.computeIfAbsent(step, _ -> new HashSet<>());
   }
 
-  void clearSeenHashes() {
-    hashesByStep.clear();
+  /** Call when the result may depend on stored rows that are not locked. */
+  void recordSnapshotRead() {
+    hasReadSnapshot = true;
   }
 
-  void startLookup(LookupJoin lookup, int keyCount) {
-    if (lookups.isEmpty()) {
-      environment.prepareFirstLookup(lookup.scan().table(), keyCount);
+  /** Throws 40001 if the locked rows are newer than others that the run has read. */
+  void recordLocks(int keyCount, boolean hasChanged) {
+    lockedKeyCount = keyCount;
+    hasChangedRows = hasChanged;
+    if (hasChanged && hasReadSnapshot) {
+      throw SqlException.createChangedLockedRow();
     }
-    lookups.add(lookup);
   }
 
-  int getLookupCount() {
-    return lookups.size();
-  }
-
-  /** Numbers the rows that enter the next step. */
-  void setInputRows(int[] indexes) {
-    inputRows = indexes;
-  }
-
-  /** Returns the numbers of the rows that have left the last step. */
-  int[] getInputRows() {
-    return inputRows;
-  }
-
-  /** Call when a step keeps only {@code rows} of its input. */
-  void retainRows(int[] rows) {
-    inputRows = LookupJoin.selectElements(inputRows, rows);
+  /**
+   * Returns the result with {@code batches}. No prepare will check a key that yields no row, and
+   * its lock may be lost with its leader. So it counts only if all keys were read in one snapshot.
+   */
+  LocalResult createResult(List<Batch> batches) {
+    if (hasChangedRows
+        && lockedKeyCount > 1
+        && batches.stream().mapToInt(Batch::getRowCount).sum() < lockedKeyCount) {
+      throw SqlException.createChangedLockedRow();
+    }
+    return new LocalResult(batches, lockedKeyCount > 0);
   }
 }

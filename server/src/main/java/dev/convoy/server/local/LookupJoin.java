@@ -1,5 +1,9 @@
 package dev.convoy.server.local;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import dev.convoy.cluster.LockedRows;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlType;
@@ -22,41 +26,187 @@ import org.jspecify.annotations.Nullable;
  * @param residual the rest of the join condition, if there is one
  */
 record LookupJoin(
-    Scan scan, LocalPlan.Step keys, LookupJoin.@Nullable Condition residual, boolean isOuter)
+    Scan scan, LocalPlan.Step keys, LookupJoin.@Nullable Condition residual, boolean isResidualVolatile, boolean isOuter)
     implements LocalPlan.Step {
   /** A compiled predicate. */
   interface Condition {
     int[] selectRows(Batch rows, LocalRun run);
   }
 
+  /**
+   * The keys of several batches.
+   *
+   * @param distinctKeys without NULL
+   * @param keyIndexes for each batch and row, the index of its key, or {@link KeyIndex#NOT_FOUND}
+   */
+  private record Probe(
+      List<Batch> inputs, Batch distinctKeys, List<int[]> keyIndexes, int repeatedKeyCount) {}
+
+  /** The rows that were found for a {@link Probe}. */
+  private final class Matches {
+    final Probe probe;
+    final KeyIndex keyIndex;
+    final BatchBuilder found = new BatchBuilder(ColumnLayout.getTypes(scan.columns()));
+
+    /** The index in {@link #found} for each distinct key. */
+    final int[] foundIndexes;
+
+    Matches(Probe probe) {
+      this.probe = probe;
+      keyIndex = new KeyIndex(probe.distinctKeys());
+      foundIndexes = new int[probe.distinctKeys().getRowCount()];
+      Arrays.fill(foundIndexes, KeyIndex.NOT_FOUND);
+    }
+
+    void addRows(Batch batch, LocalRun run) {
+      run.reserveRows(batch);
+      // Each repetition of a key copies its row.
+      LocalRun.declineUnless(
+          probe.repeatedKeyCount() == 0
+              || BatchSizes.measureWidestRow(batch) * probe.repeatedKeyCount()
+                  <= BatchSizes.TARGET_BYTES);
+      int[] keyRows = keyIndex.findMatches(batch);
+      int[] newRows = selectRows(keyRows.length, row -> keyRows[row] != KeyIndex.NOT_FOUND);
+      for (int index = 0; index < newRows.length; index++) {
+        // See Snapshot.getRepeatedKeyTableIds.
+        LocalRun.declineUnless(foundIndexes[keyRows[newRows[index]]] == KeyIndex.NOT_FOUND);
+        foundIndexes[keyRows[newRows[index]]] = found.getRowCount() + index;
+      }
+      found.appendSelected(batch, newRows, 0, newRows.length);
+    }
+
+    /** Returns the index in {@link #found} for each row of one input. */
+    int[] listMatches(int inputIndex) {
+      int[] keyIndexes = probe.keyIndexes().get(inputIndex);
+      int[] matches = new int[keyIndexes.length];
+      Arrays.setAll(
+          matches,
+          row ->
+              keyIndexes[row] == KeyIndex.NOT_FOUND
+                  ? KeyIndex.NOT_FOUND
+                  : foundIndexes[keyIndexes[row]]);
+      return matches;
+    }
+
+    int[] selectMatchedRows(
+        int inputIndex, int[] matches, @Nullable Condition condition, LocalRun run) {
+      int[] rows = selectRows(matches.length, row -> matches[row] != KeyIndex.NOT_FOUND);
+      return condition == null || rows.length == 0
+          ? rows
+          : selectElements(
+              rows,
+              condition.selectRows(
+                  createPairs(probe.inputs().get(inputIndex), rows, found.toBatch(), matches), run));
+    }
+  }
+
   @Override
   public Batch apply(Batch rows, LocalRun run) {
-    run.startLookup(this, rows.getRowCount());
-    Batch rowKeys = keys.apply(rows, run);
-    List<SqlType> types = ColumnLayout.getTypes(scan.columns());
-    int[] keyedRows = selectRows(rows.getRowCount(), row -> !hasNull(rowKeys, row));
-    BatchBuilder found = new BatchBuilder(types);
-    int[] matches = new int[rows.getRowCount()];
-    Arrays.fill(matches, KeyIndex.NOT_FOUND);
-    if (keyedRows.length > 0) {
-      int[] keyMatches =
-          findRows(
-              copyRows(rowKeys, types.subList(0, rowKeys.getColumnCount()), keyedRows), found, run);
-      for (int index = 0; index < keyedRows.length; index++) {
-        matches[keyedRows[index]] = keyMatches[index];
+    run.recordSnapshotRead();
+    return joinRows(lookUpRows(createProbe(List.of(rows), run), run), 0, run);
+  }
+
+  /** Passes on the result for each of {@code inputs}. Locks their keys if the statement asks. */
+  void joinAll(List<Batch> inputs, LocalRun run, Consumer<Batch> consumer) {
+    Probe probe = createProbe(inputs, run);
+    Matches matches;
+    if (probe.distinctKeys().getRowCount() > 0 && run.getEnvironment().locksRows(scan)) {
+      matches = lockRows(probe, run);
+    } else {
+      run.recordSnapshotRead();
+      matches = lookUpRows(probe, run);
+    }
+    for (int index = 0; index < inputs.size(); index++) {
+      consumer.accept(joinRows(matches, index, run));
+    }
+  }
+
+  private Probe createProbe(List<Batch> inputs, LocalRun run) {
+    List<SqlType> keyTypes =
+        ColumnLayout.getTypes(scan.columns().subList(0, scan.table().primaryKey().size()));
+    BatchBuilder allKeys = new BatchBuilder(keyTypes);
+    List<int[]> keyIndexes = new ArrayList<>();
+    for (Batch rows : inputs) {
+      Batch rowKeys = keys.apply(rows, run);
+      int[] keyedRows = selectRows(rows.getRowCount(), row -> !hasNull(rowKeys, row));
+      int[] indexes = new int[rows.getRowCount()];
+      Arrays.fill(indexes, KeyIndex.NOT_FOUND);
+      for (int i = 0; i < keyedRows.length; i++) {
+        indexes[keyedRows[i]] = allKeys.getRowCount() + i;
+      }
+      allKeys.appendSelected(rowKeys, keyedRows, 0, keyedRows.length);
+      keyIndexes.add(indexes);
+    }
+    Batch all = allKeys.toBatch();
+    KeyIndex index = all.getRowCount() <= 1 ? null : new KeyIndex(all);
+    if (index == null || index.getDuplicateRow() == KeyIndex.NOT_FOUND) {
+      return new Probe(inputs, all, keyIndexes, 0);
+    }
+    int[] firstRows = index.findMatches(all);
+    int[] distinctRows = selectRows(firstRows.length, row -> firstRows[row] == row);
+    for (int[] indexes : keyIndexes) {
+      Arrays.setAll(
+          indexes,
+          row ->
+              indexes[row] == KeyIndex.NOT_FOUND
+                  ? KeyIndex.NOT_FOUND
+                  : Arrays.binarySearch(distinctRows, firstRows[indexes[row]]));
+    }
+    return new Probe(
+        inputs,
+        copyRows(all, keyTypes, distinctRows),
+        keyIndexes,
+        firstRows.length - distinctRows.length);
+  }
+
+  private Matches lookUpRows(Probe probe, LocalRun run) {
+    Matches matches = new Matches(probe);
+    if (probe.distinctKeys().getRowCount() > 0) {
+      run.getEnvironment()
+          .lookUpRows(scan, probe.distinctKeys(), batch -> matches.addRows(batch, run));
+    }
+    return matches;
+  }
+
+  private Matches lockRows(Probe probe, LocalRun run) {
+    LockedRows rows =
+        run.getEnvironment()
+            .lockRows(
+                scan, probe.distinctKeys(), isOuter ? null : () -> findNeededKeys(probe, run));
+    if (rows == null) {
+      throw new LocalRun.DeclinedException();
+    }
+    run.recordLocks(probe.distinctKeys().getRowCount(), rows.hasChanged());
+    Matches matches = new Matches(probe);
+    rows.rowsByRead().getFirst().forEach(batch -> matches.addRows(batch, run));
+    return matches;
+  }
+
+  /** As in PostgreSQL, a statement waits only for the rows that it selects in its snapshot. */
+  private Batch findNeededKeys(Probe probe, LocalRun run) {
+    Matches matches = lookUpRows(probe, run);
+    BitSet needed = new BitSet();
+    for (int index = 0; index < probe.inputs().size(); index++) {
+      for (int row :
+          matches.selectMatchedRows(
+              index, matches.listMatches(index), isResidualVolatile ? null : residual, run)) {
+        needed.set(probe.keyIndexes().get(index)[row]);
       }
     }
-    int[] matchedRows = selectRows(matches.length, row -> matches[row] != KeyIndex.NOT_FOUND);
-    if (residual != null && matchedRows.length > 0) {
-      matchedRows =
-          selectElements(
-              matchedRows,
-              residual.selectRows(createPairs(rows, matchedRows, found.toBatch(), matches), run));
-    }
+    Batch distinctKeys = probe.distinctKeys();
+    return copyRows(distinctKeys, distinctKeys.getTypes(), needed.stream().toArray());
+  }
+
+  private Batch joinRows(Matches all, int inputIndex, LocalRun run) {
+    Batch rows = all.probe.inputs().get(inputIndex);
+    BatchBuilder found = all.found;
+    int[] matches = all.listMatches(inputIndex);
+    int[] matchedRows = all.selectMatchedRows(inputIndex, matches, residual, run);
     if (!isOuter || matchedRows.length == matches.length) {
-      run.retainRows(matchedRows);
       return createPairs(rows, matchedRows, found.toBatch(), matches);
     }
+
+    List<SqlType> types = ColumnLayout.getTypes(scan.columns());
     int[] paddedMatches = new int[matches.length];
     Arrays.fill(paddedMatches, found.getRowCount());
     for (int row : matchedRows) {
@@ -64,41 +214,6 @@ record LookupJoin(
     }
     found.appendValues(Collections.nCopies(types.size(), null));
     return rows.appendColumns(copyRows(found.toBatch(), types, paddedMatches));
-  }
-
-  /**
-   * Adds the rows with {@code probeKeys} to {@code found}, and returns the index there for each
-   * key.
-   */
-  private int[] findRows(Batch probeKeys, BatchBuilder found, LocalRun run) {
-    KeyIndex probeIndex = new KeyIndex(probeKeys);
-    int[] firstRows = probeIndex.findMatches(probeKeys);
-    int[] distinctRows = selectRows(firstRows.length, row -> firstRows[row] == row);
-    int[] matches = new int[firstRows.length];
-    Arrays.fill(matches, KeyIndex.NOT_FOUND);
-    run.getEnvironment()
-        .lookUpRows(
-            scan,
-            selectAscending(probeKeys, distinctRows),
-            batch -> {
-              run.reserveRows(batch);
-              // Each repetition of a key copies its row.
-              LocalRun.declineUnless(
-                  distinctRows.length == firstRows.length
-                      || BatchSizes.measureWidestRow(batch)
-                              * (firstRows.length - distinctRows.length)
-                          <= BatchSizes.TARGET_BYTES);
-              int[] probeRows = probeIndex.findMatches(batch);
-              int[] newRows =
-                  selectRows(probeRows.length, row -> probeRows[row] != KeyIndex.NOT_FOUND);
-              for (int index = 0; index < newRows.length; index++) {
-                // See Snapshot.getRepeatedKeyTableIds.
-                LocalRun.declineUnless(matches[probeRows[newRows[index]]] == KeyIndex.NOT_FOUND);
-                matches[probeRows[newRows[index]]] = found.getRowCount() + index;
-              }
-              found.appendSelected(batch, newRows, 0, newRows.length);
-            });
-    return selectElements(matches, firstRows);
   }
 
   private static Batch createPairs(Batch rows, int[] selectedRows, Batch found, int[] matches) {
@@ -132,7 +247,7 @@ record LookupJoin(
     return Arrays.copyOf(rows, count);
   }
 
-  static int[] selectElements(int[] values, int[] indexes) {
+  private static int[] selectElements(int[] values, int[] indexes) {
     int[] selected = new int[indexes.length];
     Arrays.setAll(selected, index -> values[indexes[index]]);
     return selected;

@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import dev.convoy.server.statement.RetryLocks;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
@@ -122,13 +123,14 @@ final class DataStatementRunner {
     }
     createdIndex = null;
     StatementResult result;
-    try (RetryReservation reservation = new RetryReservation()) {
+    try {
       result =
           retrier.runWrite(
               statement,
               trace,
               successor,
-              context -> runAttempt(parsed, parameters, context, reservation, resultCheck));
+              context -> runChange(parsed, parameters, context, resultCheck),
+ context -> lockRowsForRetry(statement, parameters, context));
     } catch (SqlException failure) {
       throw trace.hidesKeyValues() ? ErrorRedaction.removeKeyValues(failure) : failure;
     }
@@ -182,19 +184,11 @@ final class DataStatementRunner {
                 activity.isWarmUp());
   }
 
-  private StatementResult runAttempt(
-      ParsedStatement parsed,
-      List<Constant> parameters,
-      StatementContext context,
-      RetryReservation reservation,
-      Consumer<ResultColumns> resultCheck) {
-    if (!reservation.isNeeded(context.trace().getRowCount())) {
-      return runChange(parsed, parameters, context, resultCheck);
-    }
-    reservation.reserveRows((Statement.Bindable) parsed.statement(), parameters, context);
-    StatementContext laterContext = contexts.openContext(context.trace());
-    try (var _ = laterContext.snapshot()) {
-      return runChange(parsed, parameters, laterContext, resultCheck);
+  private static void lockRowsForRetry(
+      Statement.Bindable statement, List<Constant> parameters, StatementContext context) {
+    if (context.bindStatement(statement, parameters) instanceof BoundStatement.Write write
+        && write.deletesRows()) {
+      new RetryLocks(context).lockRows(write);
     }
   }
 

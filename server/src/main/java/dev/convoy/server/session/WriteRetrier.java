@@ -1,5 +1,7 @@
 package dev.convoy.server.session;
 
+import java.util.function.Consumer;
+import dev.convoy.runtime.Limits;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.Snapshot;
@@ -27,6 +29,9 @@ final class WriteRetrier {
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MIN_CONFLICT_RETRY_COUNT = 4;
 
+  /** A statement with fewer rows rarely meets a conflict twice. */
+  private static final int MIN_LOCKED_ROW_COUNT = 1000;
+
   private final SessionActivity activity;
   private final TransactionState transactions;
   private final StatementContexts contexts;
@@ -46,6 +51,16 @@ final class WriteRetrier {
       StatementTrace trace,
       Successor successor,
       Function<StatementContext, StatementResult> write) {
+    return runWrite(statement, trace, successor, write, null);
+  }
+
+  /** {@code rowLocker} locks the rows of a write that further attempts alone may not finish. */
+  StatementResult runWrite(
+      Statement statement,
+      StatementTrace trace,
+      Successor successor,
+      Function<StatementContext, StatementResult> write,
+      @Nullable Consumer<StatementContext> rowLocker) {
     trace.setEndsTransaction(
         successor == Successor.SYNC && transactions.getStatus() == TransactionStatus.IDLE);
     boolean isAutocommit = successor == Successor.SYNC && transactions.isImplicitAndUnused();
@@ -67,6 +82,7 @@ final class WriteRetrier {
     long lockWaitNanos = 0;
     // The attempts that a resharding has failed do not count toward the retry time.
     long switchNanos = 0;
+    boolean locksRowsFirst = false;
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
 
@@ -76,8 +92,16 @@ final class WriteRetrier {
       ConflictReason reason;
       long previousLockWaitNanos = context.transaction().getLockWaitNanos();
       try (var _ = context.snapshot()) {
-        StatementResult result = write.apply(context);
-        return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
+        if (!locksRowsFirst || rowLocker == null) {
+          return runAttempt(context, write, isAutocommit);
+        }
+        rowLocker.accept(context);
+        // REPEATABLE READ needs a later snapshot too.
+        context.transaction().discardUnusedSnapshot();
+        StatementContext laterContext = contexts.openContext(trace);
+        try (var _ = laterContext.snapshot()) {
+          return runAttempt(laterContext, write, isAutocommit);
+        }
       } catch (SqlException failure) {
         reason = failure.getConflictReason();
 
@@ -89,6 +113,10 @@ final class WriteRetrier {
             || (!isAutocommit && needsNewTransaction(failure, requireNonNull(savepoint)))) {
           throw failure;
         }
+        locksRowsFirst =
+            (reason == ConflictReason.CONCURRENT_UPDATE || reason == ConflictReason.STATEMENT_DEADLOCK)
+                && (retryCount > 0
+                    || trace.getRowCount() >= Limits.getLimit("rows locked for a retry", 1, MIN_LOCKED_ROW_COUNT));
         if (hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos, switchNanos)) {
           if (!hasShardMapChanged(context)) {
             throw failure;
@@ -100,23 +128,28 @@ final class WriteRetrier {
         trace.addNanos(
             Phase.LOCK_WAIT, context.transaction().getLockWaitNanos() - previousLockWaitNanos);
       }
-      // After a row conflict the statement keeps its table locks, so no schema change overtakes it.
+      // After a row conflict the statement keeps its locks, so that nothing overtakes it.
+      boolean keepsLocks =
+          savepoint != null
+              && (reason == ConflictReason.CONCURRENT_UPDATE
+                  || reason == ConflictReason.LOCKED_ROW_CHANGED);
       if (savepoint == null
-          || (isAutocommit
-              && (reason != ConflictReason.CONCURRENT_UPDATE
-                  || transactions.isImplicitAndUnused()))) {
+          || (isAutocommit && (!keepsLocks || transactions.isImplicitAndUnused()))) {
         transactions.discardWrites();
       } else {
         context.transaction().rollbackToSavepoint(savepoint);
         if (reason == ConflictReason.DEADLOCK) {
           context.transaction().releaseLocksAfter(savepoint);
+        } else if (!keepsLocks) {
+          context.transaction().releaseRowLocksAfter(savepoint);
         }
         transactions.getTemporaryTables().setState(temporaryState);
         transactions.getSequences().rollBackAlterations(context.transaction(), alterationCount);
       }
-      LockSupport.parkNanos(
-          TimeUnit.MICROSECONDS.toNanos(
-              computeBackoffMicroseconds(reason, trace.getRowCount(), retryCount)));
+      if (!keepsLocks) {
+        LockSupport.parkNanos(
+            TimeUnit.MICROSECONDS.toNanos(computeBackoffMicroseconds(reason, retryCount)));
+      }
       trace.startRetry(trace.getRetryCount() + 1);
       activity.getCanceller().checkCancellation();
     }
@@ -128,16 +161,17 @@ final class WriteRetrier {
     }
   }
 
-  private static long computeBackoffMicroseconds(
-      @Nullable ConflictReason reason, long rowCount, int retryCount) {
-    if (reason == ConflictReason.CONCURRENT_UPDATE && rowCount > 1) {
-      // The statement keeps locks, so its delay would block others.
-      return 0;
-    }
-    // After a deadlock, the waiters must first poll the released locks.
-    return (reason == ConflictReason.DEADLOCK || reason == ConflictReason.STATEMENT_DEADLOCK
-            ? MAX_BACKOFF_MICROSECONDS
-            : 0)
+  private StatementResult runAttempt(
+      StatementContext context,
+      Function<StatementContext, StatementResult> write,
+      boolean isAutocommit) {
+    StatementResult result = write.apply(context);
+    return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
+  }
+
+  private static long computeBackoffMicroseconds(@Nullable ConflictReason reason, int retryCount) {
+    // After a deadlock, the waiters for tables must first poll the released locks.
+    return (reason == ConflictReason.DEADLOCK ? MAX_BACKOFF_MICROSECONDS : 0)
         + ThreadLocalRandom.current()
             .nextLong(Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10)));
   }
@@ -147,7 +181,7 @@ final class WriteRetrier {
       SqlException failure, Transaction.Savepoint savepoint) {
     return switch (failure.getConflictReason()) {
       case null -> false;
-      case CONCURRENT_UPDATE, NODE_LOSS, STATEMENT_DEADLOCK -> false;
+      case CONCURRENT_UPDATE, LOCKED_ROW_CHANGED, NODE_LOSS, STATEMENT_DEADLOCK -> false;
       case DEADLOCK -> savepoint.holdsLocks();
       case STALE_READ, TRANSACTION_INVALID -> true;
     };
@@ -179,6 +213,9 @@ final class WriteRetrier {
       int retryCount,
       long rowWaitNanos,
       long switchNanos) {
+    if (failure.getConflictReason() == ConflictReason.LOCKED_ROW_CHANGED) {
+      return false;
+    }
     if (failure.getConflictReason() == ConflictReason.NODE_LOSS) {
       return retryCount >= MIN_CONFLICT_RETRY_COUNT;
     }

@@ -183,6 +183,7 @@ final class WriteSetAttempt {
     } catch (SqlException failure) {
       throw failure.getState() == SqlState.SERIALIZATION_FAILURE
               && failure.getConflictReason() != ConflictReason.TRANSACTION_INVALID
+              && failure.getConflictReason() != ConflictReason.LOCKED_ROW_CHANGED
           ? new ReorderingException(failure)
           : failure;
     } finally {

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
@@ -96,7 +97,7 @@ public record FailedUpsert(
       return;
     }
     WriteTarget target = WriteTarget.open(context, write.table());
-    try (BatchSource rows = new QueryRunner(context).openQuery(selectRowKeys(write.query()))) {
+    try (BatchSource rows = new QueryRunner(context).openQuery(selectRowKeys(write))) {
       context.session().getCanceller().watchWrites(context.transaction());
       for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
         Vector rowIds = batch.getVector(0);
@@ -126,14 +127,16 @@ public record FailedUpsert(
     }
   }
 
-  /** Keeps the row id and the shard key, so that no default is evaluated without need. */
-  private static BoundQuery selectRowKeys(BoundQuery query) {
-    List<Column> columns = query.plan().getOutputColumns().subList(0, 2);
+  /** Keeps the row id and the keys, so that no default is evaluated without need. */
+  private static BoundQuery selectRowKeys(BoundStatement.Write write) {
+ BoundQuery query = write.query();
+ int count = RowAddress.countKeyColumns(write.table());
+    List<Column> columns = query.plan().getOutputColumns().subList(0, count);
     return new BoundQuery(
         new Project(
             query.plan(), columns.stream().map(column -> new Assignment(column, column)).toList()),
-        query.columnNames().subList(0, 2),
-        query.declaredTypes().subList(0, 2),
+        query.columnNames().subList(0, count),
+        query.declaredTypes().subList(0, count),
         query.ids());
   }
 

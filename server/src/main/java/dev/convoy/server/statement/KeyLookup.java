@@ -1,5 +1,9 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.LockedRows;
+import java.util.function.Function;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.ConflictReason;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -49,19 +53,29 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows by primary key for a local plan. One query reads the shards whose direct lookup fails.
+ * Reads rows by primary key for a local plan, and locks those of {@code writtenTable}. One query reads the shards whose direct lookup fails.
  */
-record KeyLookup(StatementContext context) implements LocalEnvironment {
+record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTable) implements LocalEnvironment {
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
-  private static final int MIN_BATCH_KEY_COUNT = 8;
+
+  KeyLookup(StatementContext context) {
+ this(context, null);
+}
 
   /** See {@link LocalPlan#tryRun}. */
   @Nullable LocalWrite tryRunPlan(LocalPlan plan, List<FlatVector> parameters) {
     QueryResources resources = context.node().resources().openQuery(0);
     LocalResult result = null;
     try (SessionSequences.Attempt attempt = context.sequences().startAttempt()) {
-      result = plan.tryRun(this, parameters, resources.createReservation());
+      try {
+        result = plan.tryRun(this, parameters, resources.createReservation());
+      } catch (SqlException failure) {
+        if (failure.getConflictReason() == ConflictReason.LOCKED_ROW_CHANGED) {
+          attempt.returnValues();
+        }
+        throw failure;
+      }
       if (result == null) {
         attempt.returnValues();
       }
@@ -73,24 +87,39 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
     return result == null ? null : new LocalWrite(result, resources);
   }
 
+  /** Only the scan of a write's target has the row id. */
   @Override
-  public void prepareFirstLookup(TableDescriptor table, int keyCount) {
-    long startNanos = System.nanoTime();
-    if (keyCount >= MIN_BATCH_KEY_COUNT
-        && context
-            .transaction()
-            .awaitAdmission(table.tableId(), context.session().getCanceller()::checkCancellation)) {
-      long waitNanos = System.nanoTime() - startNanos;
-      context.trace().addNanos(Phase.LOCK_WAIT, waitNanos);
-      context.trace().addTableWaitNanos(waitNanos);
-      advanceSnapshot();
+  public boolean locksRows(Scan scan) {
+    return writtenTable != null
+        && writtenTable.tableId() == scan.table().tableId()
+        && scan.ordinals().contains(TableDescriptor.ROW_ID_ORDINAL)
+        && !context.transaction().isRepeatableRead();
+  }
+
+  @Override
+  public @Nullable LockedRows lockRows(Scan scan, Batch keys, @Nullable Supplier<Batch> neededKeys) {
+    Function<Batch, List<KeyedRead>> toReads =
+        batch -> List.of(new KeyedRead(scan.table(), scan.ordinals(), batch));
+    context.session().getCanceller().watchWrites(context.transaction());
+    context.session().getCanceller().checkCancellation();
+    try {
+      LockedRows rows =
+          context
+              .transaction()
+              .lockRows(
+                  context.snapshot(),
+                  toReads.apply(keys),
+                  neededKeys == null ? null : () -> toReads.apply(neededKeys.get()));
+      context.trace().setSnapshotVersion(context.snapshot().getVersion());
+      return rows;
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw failure;
+      }
+      return null;
     }
   }
 
-  void advanceSnapshot() {
-    context.transaction().advanceSnapshot(context.snapshot());
-    context.trace().setSnapshotVersion(context.snapshot().getVersion());
-  }
 
   @Override
   public ResidentRows getResidentRows() {

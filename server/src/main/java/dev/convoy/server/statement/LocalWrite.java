@@ -11,12 +11,19 @@ final class LocalWrite implements BatchSource {
 
   private final QueryResources resources;
   private final BatchSource rows;
+  private final boolean isLocked;
 
   LocalWrite(LocalResult result, QueryResources resources) {
 
     this.resources = resources;
-    rows = BatchSource.of(result.listBatches());
+    rows = BatchSource.of(result.batches());
+ isLocked = result.isLocked();
   }
+
+ /** See {@link LocalResult#isLocked}. */
+ boolean isLocked() {
+ return isLocked;
+}
 
   @Override
   public @Nullable Batch readBatch() {

@@ -1,6 +1,6 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.cluster.RowReservation;
+import java.util.function.Function;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableConstraint;
@@ -140,13 +140,6 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
             sentCount -> tagPrefix + sentCount);
   }
 
-  /**
-   * Adds the rows that {@code write} would delete or replace to {@code reservation}. Writes
-   * nothing.
-   */
-  public void reserveRows(BoundStatement.Write write, RowReservation reservation) {
-    var _ = consumeRows(write.query(), batch -> reservation.addRows(batch.getVector(1)));
-  }
 
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
     new SchemaWriter(context).prepareCopy(copy.table());
@@ -208,7 +201,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
       QueryResources resources,
       Consumer<Batch> consumer) {
     if (!write.hasConflictClause()) {
-      return writeRows(write, returning, UnaryOperator.identity(), consumer);
+      return writeRows(write, returning, _ -> UnaryOperator.identity(), consumer);
     }
     try (MemoryReservation reservation =
         write.mayRepeatKeys() ? resources.createReservation() : null) {
@@ -223,16 +216,16 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
               writeRows(
                   write,
                   returning,
-                  batch -> {
+                  source -> batch -> {
                     prepareToWrite();
-                    return checks.removeSkippedRows(batch);
+                    return checks.removeSkippedRows(batch, source instanceof LocalWrite local && local.isLocked());
                   },
                   consumer));
     }
   }
 
   private long consumeRows(BoundQuery query, Consumer<Batch> consumer) {
-    try (BatchSource source = openQuery(query)) {
+    try (BatchSource source = openQuery(query, null)) {
       return consumeRows(source, UnaryOperator.identity(), consumer);
     }
   }
@@ -240,10 +233,10 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
   private long writeRows(
       BoundStatement.Write write,
       ReturningBuffer returning,
-      UnaryOperator<Batch> selector,
+      Function<BatchSource, UnaryOperator<Batch>> selectorFactory,
       Consumer<Batch> writer) {
-    try (BatchSource source = openQuery(write.query())) {
-      return consumeRows(source, selector, writer.andThen(returning::addRows));
+    try (BatchSource source = openQuery(write.query(), write.table())) {
+      return consumeRows(source, selectorFactory.apply(source), writer.andThen(returning::addRows));
     }
   }
 
@@ -263,7 +256,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     return rowCount;
   }
 
-  private BatchSource openQuery(BoundQuery query) {
+  private BatchSource openQuery(BoundQuery query, @Nullable TableDescriptor writtenTable) {
     if (computedRows != null) {
       return computedRows;
     }
@@ -276,7 +269,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
                         Optional.ofNullable(
                             LocalPlan.tryCompile(query.plan(), List.of(), context.evaluation())))
                 .orElse(null);
-    BatchSource rows = plan == null ? null : new KeyLookup(context).tryRunPlan(plan, List.of());
+    BatchSource rows = plan == null ? null : new KeyLookup(context, writtenTable).tryRunPlan(plan, List.of());
     return rows != null ? rows : new QueryRunner(context).openQuery(query);
   }
 

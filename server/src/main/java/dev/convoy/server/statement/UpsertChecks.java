@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -36,22 +37,27 @@ record UpsertChecks(
 
   private static final int MAX_DUPLICATE_RETRY_COUNT = 16;
 
-  /** Returns the rows of {@code batch} that are written, and queues the check of the others. */
-  Batch removeSkippedRows(Batch batch) {
+  /** Returns the rows of {@code batch} that are written, and queues the check of the others unless the statement has locked them. */
+  Batch removeSkippedRows(Batch batch, boolean isLocked) {
     Vector flags = batch.getVector(write.getAddressColumnCount() + write.table().columns().size());
     IntPredicate isWritten = row -> Boolean.TRUE.equals(flags.getValue(row));
-    if (checksSkippedRows()) {
+    if (!isLocked && checksSkippedRows()) {
       target.checkRows(
-          RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
+          RowWriter.selectRows(selectKeyColumns(batch), isWritten.negate()));
     }
     Batch written = RowWriter.selectRows(batch, isWritten);
-    if (isVolatileUpdate(write)) {
+    if (!isLocked && isVolatileUpdate(write)) {
       checkConstraintsAfterWait(written);
     }
     // An invalid row must raise its error also if it repeats a key.
     return writtenKeys == null
         ? written
         : RowWriter.selectRows(written, writtenKeys.createInserter(checkConstraints(written)));
+  }
+
+  private Batch selectKeyColumns(Batch rows) {
+    return rows.selectColumns(
+        IntStream.range(0, RowAddress.countKeyColumns(write.table())).toArray());
   }
 
   /** Returns whether {@link FailedUpsert} cannot compute the rows of {@code write} again. */
@@ -81,7 +87,7 @@ record UpsertChecks(
       IntPredicate isProposed = written.getVector(0)::isNull;
       var _ = checkConstraints(RowWriter.selectRows(written, isProposed));
       target.checkRows(
-          RowWriter.selectRows(written.selectColumns(new int[] {0, 1}), isProposed.negate()));
+          RowWriter.selectRows(selectKeyColumns(written), isProposed.negate()));
       context.transaction().flush();
       throw failure;
     }

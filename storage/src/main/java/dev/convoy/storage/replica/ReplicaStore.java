@@ -1,5 +1,9 @@
 package dev.convoy.storage.replica;
 
+import dev.convoy.storage.write.PendingWrites;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.CommandResult;
@@ -185,6 +189,20 @@ public final class ReplicaStore implements AutoCloseable {
         && holder.stampsByWriteNumber.values().stream()
             .anyMatch(
                 stamp -> stamp.getStatementNumber() == lock.statementNumber() && stamp.isPending());
+  }
+
+  /** See {@link PendingWrites#scanRows}. */
+  public BatchSource scanPendingRows(
+      PendingWrites writes, @Nullable Batch keys, boolean selectsDeletes) {
+    return writes.scanRows(state, keys, selectsDeletes);
+  }
+
+  /** See {@link PendingWrites#findWriter}. */
+  public Optional<CommandResult.Blocked> findPendingWriter(
+      PendingWrites writes, long rowId, TransactionId reader) {
+    synchronized (commandLock) {
+      return isClosed ? Optional.empty() : writes.findWriter(state, rowId, reader);
+    }
   }
 
   public List<TransactionId> getPendingTransactions() {

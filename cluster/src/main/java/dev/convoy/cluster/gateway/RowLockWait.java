@@ -1,0 +1,234 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.gateway.RowLockClient.Hold;
+import dev.convoy.cluster.gateway.RowLockRequest.Progress;
+import dev.convoy.cluster.lock.LockStatus;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.shard.RowLockProtocol;
+import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
+import dev.convoy.types.ConflictReason;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's wait for a {@link RowLockRequest}. A grant ends it at once. Meanwhile it
+ * <em>inspects</em> its blockers at growing intervals: to show them, to find deadlocks, and to
+ * overtake them if they only wait themselves, which ends a convoy.
+ */
+final class RowLockWait implements AutoCloseable {
+  private static final long CANCELLATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Most waits end sooner, and so cost no deadlock probe. */
+  private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final Gateway gateway;
+  private final RowLockClient client;
+  private final LockWaits waits;
+  private final RowLockRequest request;
+  private final Policy policy;
+  private final long startNanos = System.nanoTime();
+  private final Map<Integer, List<Blocker>> blockersByGroup = new HashMap<>();
+  private @Nullable CompletableFuture<Inspection> inspection;
+  private boolean isBlocked;
+  private long blockedNanos;
+  private long nextInspectionNanos = startNanos;
+  private int inspectionCount;
+  private int eventCount;
+
+  /**
+   * @param relationName names the table in an error
+   * @param restartStatement see {@link LockWaits#getRestartStatement}
+   * @param cancellationCheck ends the wait by throwing
+   * @param mayFindDeadlocks whether the wait takes part in the search for deadlocks now
+   */
+  record Policy(
+      String relationName,
+      int restartStatement,
+      Runnable cancellationCheck,
+      BooleanSupplier mayFindDeadlocks) {}
+
+  /**
+   * @param blockers those that hold their keys, by group id
+   * @param hasFirmBlocker whether one of them keeps its key whatever this request's rank
+   */
+  private record Inspection(Map<Integer, List<Blocker>> blockers, boolean hasFirmBlocker) {}
+
+  RowLockWait(Gateway gateway, LockWaits waits, RowLockRequest request, Policy policy) {
+    this.gateway = gateway;
+    client = gateway.getRowLockClient();
+    this.waits = waits;
+    this.request = request;
+    this.policy = policy;
+  }
+
+  /**
+   * Returns the grants by group id. With {@code stopsAtHolder}, returns null instead of waiting
+   * long for a transaction that holds one of the keys. Throws 55P03 after the lock timeout, and
+   * 40001 to break a deadlock.
+   */
+  @Nullable Map<Integer, RowLockProtocol.Grant> awaitGrants(boolean stopsAtHolder) {
+    while (true) {
+      Map<Integer, RowLockProtocol.Grant> grants = request.findGrants();
+      if (grants != null) {
+        return grants;
+      }
+      policy.cancellationCheck().run();
+      if (inspection != null && inspection.isDone()) {
+        Inspection result = inspection.join();
+        inspection = null;
+        if (!continueWait(result, stopsAtHolder)) {
+          return null;
+        }
+      }
+      try {
+        eventCount = request.awaitEvent(eventCount, startInspectionIfDue());
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request", e);
+      }
+    }
+  }
+
+  /** Returns how long to sleep. */
+  private long startInspectionIfDue() {
+    long now = System.nanoTime();
+    // The notice of a wait may be lost.
+    if (inspection != null
+        || (request.getProgress() != Progress.QUEUED && now - startNanos < MAX_INTERVAL_NANOS)) {
+      return CANCELLATION_INTERVAL_NANOS;
+    }
+    if (now - nextInspectionNanos < 0) {
+      return Math.min(CANCELLATION_INTERVAL_NANOS, nextInspectionNanos - now);
+    }
+    nextInspectionNanos =
+        now + Math.clamp((now - startNanos) / 2, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    request.repeatOldCalls();
+    int firstIndex = inspectionCount++;
+    inspection =
+        CompletableFuture.supplyAsync(() -> inspectBlockers(firstIndex), Thread::startVirtualThread)
+            .exceptionally(_ -> new Inspection(Map.of(), false));
+    var _ = inspection.thenRun(request::wake);
+    return CANCELLATION_INTERVAL_NANOS;
+  }
+
+  /** Asks the shards in turn until one has a blocker that it cannot overtake. */
+  private Inspection inspectBlockers(int firstIndex) {
+    List<Integer> groupIds = request.listWaitingGroupIds();
+    Map<Integer, List<Blocker>> found = new HashMap<>();
+    List<Blocker> overtaken = new ArrayList<>();
+    long ownRank = request.getRank();
+    long minRank = ownRank;
+    for (int i = 0; i < groupIds.size(); i++) {
+      int groupId = groupIds.get((firstIndex + i) % groupIds.size());
+      List<Blocker> blockers = listBlockers(groupId);
+      List<Hold> holds =
+          Futures.await(Futures.collectAll(blockers.stream().map(client::queryHold).toList()));
+      List<Blocker> holders = new ArrayList<>();
+      found.put(groupId, holders);
+      boolean hasFirmBlocker = false;
+      for (int index = 0; index < blockers.size(); index++) {
+        switch (holds.get(index)) {
+          case Hold.Released _ -> {}
+          case Hold.Firm _ -> {
+            holders.add(blockers.get(index));
+            hasFirmBlocker = true;
+          }
+          case Hold.Acquiring(long rank, boolean mayBeOvertaken) -> {
+            holders.add(blockers.get(index));
+            if (rank <= ownRank) {
+              overtaken.add(blockers.get(index));
+              minRank = Math.min(minRank, rank);
+              hasFirmBlocker |= !mayBeOvertaken;
+            }
+          }
+        }
+      }
+      if (hasFirmBlocker || blockers.size() == RowLockProtocol.MAX_BLOCKER_COUNT) {
+        return new Inspection(found, true);
+      }
+    }
+    long lead = ThreadLocalRandom.current().nextInt(1, RowLockClient.RANKS_PER_MICROSECOND);
+    if (!overtaken.isEmpty() && request.tryOvertake(minRank - lead)) {
+      overtaken.stream().distinct().forEach(client::reportOvertaking);
+    }
+    return new Inspection(found, false);
+  }
+
+  private List<Blocker> listBlockers(int groupId) {
+    RowLockProtocol.Request query =
+        new RowLockProtocol.ListBlockers(request.getTransaction(), request.getNumber());
+    return ((RowLockProtocol.Blockers)
+            Futures.await(client.callLeader(groupId, query, false, () -> false)))
+        .blockers();
+  }
+
+  private boolean continueWait(Inspection result, boolean stopsAtHolder) {
+    blockersByGroup.putAll(result.blockers());
+    blockersByGroup.keySet().retainAll(request.listWaitingGroupIds());
+    List<Blocker> blockers = result.blockers().values().stream().flatMap(List::stream).toList();
+    if (blockers.isEmpty()) {
+      return true;
+    }
+    if (!isBlocked) {
+      isBlocked = true;
+      blockedNanos = System.nanoTime();
+    }
+    waits.setWait(
+        this,
+        new LockStatus.Wait(
+            null,
+            blockersByGroup.values().stream()
+                .flatMap(List::stream)
+                .map(Blocker::holder)
+                .distinct()
+                .toList()));
+    boolean isLong = System.nanoTime() - blockedNanos > SHORT_WAIT_NANOS;
+    if (result.hasFirmBlocker()) {
+      if (stopsAtHolder && (isLong || waits.hasLockTimeout())) {
+        return false;
+      }
+      waits.checkLockTimeout(blockedNanos);
+      nextInspectionNanos = waits.limitToLockTimeout(blockedNanos, nextInspectionNanos);
+    }
+    if (isLong && policy.mayFindDeadlocks().getAsBoolean()) {
+      breakDeadlock(blockers);
+    }
+    return true;
+  }
+
+  private void breakDeadlock(List<Blocker> blockers) {
+    DeadlockBreaker.RowWaiter waiter =
+        new DeadlockBreaker.RowWaiter(
+            request.getTransaction(),
+            request.getStatementNumber(),
+            policy.restartStatement(),
+            waits::isRolledBack);
+    switch (gateway.getDeadlockBreaker().reportWait(waiter, blockers, blockedNanos)) {
+      case WAIT -> {}
+      case REQUEUE -> client.requeueRequests(request.getTransaction());
+      case RESTART ->
+          throw DeadlockBreaker.createFailure(
+              ConflictReason.STATEMENT_DEADLOCK, policy.relationName());
+      case FAIL -> throw DeadlockBreaker.createFailure(policy.relationName());
+    }
+  }
+
+  @Override
+  public void close() {
+    if (request.hasQueued()) {
+      client.countWait(System.nanoTime() - startNanos);
+    }
+    waits.finishWait(this, blockedNanos);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.convoy.cluster.shard;
+
+import dev.convoy.cluster.lock.RowKeys;
+import dev.convoy.cluster.shard.RowLockProtocol.Acquire;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.replica.ReplicaStore;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The prepares of a shard that may hold keys which the leader's lock table does not show. A grant
+ * searches the store for pending writes only while its tables have one. Not thread-safe.
+ */
+final class UnlockedWrites {
+  /** No table has this id. */
+  static final long ALL_TABLES = 0;
+
+  private final ReplicaStore store;
+
+  /** The prepares that are not yet applied, by the future that completes when they are. */
+  private final Map<CompletableFuture<Void>, LockSet> unapplied = new LinkedHashMap<>();
+
+  private final Map<TransactionId, Set<Long>> tableIdsByTransaction = new HashMap<>();
+
+
+  UnlockedWrites(ReplicaStore store) {
+    this.store = store;
+    for (TransactionId inherited : store.getPendingTransactions()) {
+      addPending(inherited, ALL_TABLES);
+    }
+  }
+
+  /** The caller completes the result after {@link #markApplied}. */
+  CompletableFuture<Void> addUnapplied(LockSet write) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    unapplied.put(end, write);
+    return end;
+  }
+
+  void markApplied(CompletableFuture<Void> end) {
+    LockSet write = unapplied.remove(end);
+    if (write != null) {
+      addPending(write.transaction(), write.tableId());
+    }
+  }
+
+  /** Call when {@code transaction} gives up locks under which it may have prepared writes. */
+  void addPending(TransactionId transaction, long tableId) {
+    if (store.isPending(transaction)) {
+      tableIdsByTransaction.computeIfAbsent(transaction, _ -> new HashSet<>()).add(tableId);
+    }
+  }
+
+  void removeTransaction(TransactionId transaction) {
+    tableIdsByTransaction.remove(transaction);
+  }
+
+  void removeDecided() {
+    tableIdsByTransaction.keySet().removeIf(transaction -> !store.isPending(transaction));
+  }
+
+  /** Returns the end of an unapplied prepare that may write a row of {@code request}, or null. */
+  @Nullable CompletableFuture<Void> findUnapplied(Acquire request) {
+    for (Map.Entry<CompletableFuture<Void>, LockSet> entry : unapplied.entrySet()) {
+      LockSet write = entry.getValue();
+      long[] keys = write.keys();
+      if (!write.transaction().equals(request.transaction())
+          && readsTable(request, write.tableId())
+          && (keys == null || RowKeys.intersect(keys, request.keys()))) {
+        return entry.getKey();
+      }
+    }
+    return null;
+  }
+
+  /** Returns false if the lock table shows each undecided write to the rows of {@code request}. */
+  boolean mayBePending(Acquire request) {
+    removeDecided();
+    return tableIdsByTransaction.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(request.transaction()))
+            .anyMatch(entry -> entry.getValue().stream().anyMatch(id -> readsTable(request, id)));
+  }
+
+  private static boolean readsTable(Acquire request, long tableId) {
+    return request.reads().stream().anyMatch(read -> tableId == ALL_TABLES || read.table().tableId() == tableId);
+  }
+}
