@@ -15,7 +15,6 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.SequencePipeline;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.local.ResidentRows;
@@ -25,7 +24,6 @@ import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.ObjectNames;
-import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
@@ -172,7 +170,6 @@ public final class QueryRunner {
         rows,
         query,
         context.evaluation(),
-        context.snapshot().getClusterVersion(),
         openQuery,
         () -> context.node().resources().openQuery(Long.MAX_VALUE).createReservation());
   }
@@ -312,15 +309,10 @@ public final class QueryRunner {
   private QueryRows openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
     OwnWriteBarrier.awaitWrites(context, plan.getCurrent().plan());
-    if (SequencePipeline.isPipeline(plan.getCurrent().plan().root())) {
-      context.sequences().markRowOrder();
-    }
+    context.sequences().startPlan(plan.getCurrent().plan().root());
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
-    // A result that workers of an earlier release have computed must not outlast the upgrade.
-    boolean isCacheEnabled =
-        usesCaches
-            && context.settings().isEnabled(Setting.ENABLE_CACHE)
-            && context.snapshot().getClusterVersion().isAtLeast(ClusterVersion.LATEST);
+
+    boolean isCacheEnabled = usesCaches && context.settings().isEnabled(Setting.ENABLE_CACHE);
     // A system table is computed once, so that all of its scans agree.
     Map<Long, Batch> systemTables = new ConcurrentHashMap<>();
     QueryExecution execution =
