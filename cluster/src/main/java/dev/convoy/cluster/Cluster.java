@@ -34,7 +34,6 @@ public interface Cluster extends AutoCloseable {
   /** Starts a transaction without any message, so every statement can afford one. */
   Transaction beginTransaction(IsolationLevel isolationLevel);
 
-
   /** Recomputes the statistics of the tables, and returns once new snapshots have them. */
   void analyzeTables(List<TableDescriptor> tables);
 

@@ -1,7 +1,5 @@
 package dev.convoy.cluster;
 
-import java.util.function.Supplier;
-import dev.convoy.types.MemoryReservation;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -9,12 +7,14 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,8 +211,8 @@ public interface Transaction extends AutoCloseable {
   Savepoint createSavepoint();
 
   /**
-   * Makes each later wait for a table or a row fail with 55P03 after {@code timeout}. With zero, the
-   * default, a wait has no limit.
+   * Makes each later wait for a table or a row fail with 55P03 after {@code timeout}. With zero,
+   * the default, a wait has no limit.
    */
   void setLockTimeout(Duration timeout);
 
@@ -224,7 +224,6 @@ public interface Transaction extends AutoCloseable {
    * would end then fails no transaction, but that statement.
    */
   void setRestartPoint(Savepoint savepoint);
-
 
   /**
    * Moves the current statement's {@code snapshot}, which no query is reading, to the latest
@@ -252,13 +251,18 @@ public interface Transaction extends AutoCloseable {
    */
   void awaitUniqueKeysOnDuplicate(TableDescriptor table);
 
-  /** Discards everything after the savepoint, which stays valid. The table locks stay, and the row locks until the next statement ends. */
+  /**
+   * Discards everything after the savepoint, which stays valid. The table locks stay, and the row
+   * locks until the next statement ends.
+   */
   void rollbackToSavepoint(Savepoint savepoint);
 
   /** Waits until the writes of a statement that will not run again are buffered or prepared. */
   void finishStatement();
 
-  /** Releases the later locks on tables and rows. What was done under them must not be committed. */
+  /**
+   * Releases the later locks on tables and rows. What was done under them must not be committed.
+   */
   void releaseLocksAfter(Savepoint savepoint);
 
   /** As {@link #releaseLocksAfter}, for rows alone. */

@@ -35,8 +35,7 @@ final class CollectedRowLocks implements RowLockCollector {
   private long keyCount;
   private boolean isTooLarge;
 
-  CollectedRowLocks(
-      TransactionContext context, TableDescriptor table, MemoryReservation memory) {
+  CollectedRowLocks(TransactionContext context, TableDescriptor table, MemoryReservation memory) {
     locks = context.getParticipants().getRowLocks();
     this.context = context;
     this.table = table;

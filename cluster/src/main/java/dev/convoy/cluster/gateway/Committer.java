@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.function.ObjLongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -23,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
 
 /** Commits this node's transactions in batches. A batch is retried until it has an answer. */
 final class Committer {
@@ -49,7 +49,7 @@ final class Committer {
 
   /** {@code listener} gets each commit and its version, before the transaction is finished. */
   Committer(MetadataClient metadata, GatewayLease lease, ObjLongConsumer<CommitRequest> listener) {
- this.listener = listener;
+    this.listener = listener;
     this.metadata = metadata;
     this.lease = lease;
   }
@@ -66,7 +66,7 @@ final class Committer {
     CompletableFuture<MetadataReply> reply = batcher.submit(weighRequest(request));
     return switch (awaitReply(reply, transaction)) {
       case MetadataReply.Committed(long version) -> {
- listener.accept(request, version);
+        listener.accept(request, version);
         lease.finishTransaction(transaction);
         requireNoLaterLoss(request, metadataLossEra);
         if (stopwatch.elapsed().compareTo(MAX_UNCONFIRMED_DELAY) > 0) {

@@ -124,7 +124,7 @@ public final class CopyTransaction implements AutoCloseable {
   @Override
   public void close() {
     context.memory().close();
- participants.getRowLocks().close();
+    participants.getRowLocks().close();
     if (!isCommitSent) {
       gateway.getLease().finishTransaction(participants.getTransaction());
       var _ = participants.abort();

@@ -1,16 +1,14 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.function.Function;
-import dev.convoy.cluster.gateway.RowLockClient.Hold;
-import dev.convoy.cluster.shard.RowLockProtocol;
-import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import dev.convoy.cluster.gateway.RowLockClient.Hold;
 import dev.convoy.cluster.lock.LockRequest;
 import dev.convoy.cluster.metadata.Epochs;
-import dev.convoy.storage.CommandResult;
+import dev.convoy.cluster.shard.RowLockProtocol;
+import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -25,9 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Finds deadlocks by edge chasing. At each retry, a waiter sends the holder's gateway a probe for
@@ -104,7 +102,8 @@ final class DeadlockBreaker {
    * The other numbers are 0. {@code rowLockNumber} and {@code key} are those of a {@link Blocker}.
    */
   @Tag("Probe")
-  private record Probe(Initiator initiator, long requestNumber, int statementNumber, int rowLockNumber, long key) {}
+  private record Probe(
+      Initiator initiator, long requestNumber, int statementNumber, int rowLockNumber, long key) {}
 
   @Tag("Probes")
   private record Probes(TransactionId holder, List<Probe> probes) {
@@ -146,7 +145,8 @@ final class DeadlockBreaker {
     List<Initiator> initiators = new ArrayList<>(List.of(failing));
     for (Probe probe : readProbes(transaction, startNanos)) {
       // A statement that runs again keeps the locks of its discarded writes.
-      if (probe.rowLockNumber() == RowLockProtocol.PREPARE_NUMBER && waiter.isRolledBack().test(probe.statementNumber())) {
+      if (probe.rowLockNumber() == RowLockProtocol.PREPARE_NUMBER
+          && waiter.isRolledBack().test(probe.statementNumber())) {
         continue;
       }
       Initiator initiator = probe.initiator();
@@ -155,9 +155,9 @@ final class DeadlockBreaker {
       if (initiator.equals(isSoftWait ? restarting : failing)) {
         removeProbesOf(initiator);
         if (isAcquiring) {
- return Action.REQUEUE;
-}
- return isSoftWait ? Action.RESTART : Action.FAIL;
+          return Action.REQUEUE;
+        }
+        return isSoftWait ? Action.RESTART : Action.FAIL;
       }
       if (isSoftWait) {
         initiators.add(restarting);
@@ -174,7 +174,8 @@ final class DeadlockBreaker {
       sendProbes(
           blocker.holder(),
           initiators,
-          initiator -> new Probe(initiator, 0, blocker.statementNumber(), blocker.number(), blocker.key()));
+          initiator ->
+              new Probe(initiator, 0, blocker.statementNumber(), blocker.number(), blocker.key()));
     }
     return Action.WAIT;
   }
@@ -230,7 +231,8 @@ final class DeadlockBreaker {
               : initiators;
       if (!passed.isEmpty()) {
         long number = canOvertake(request, blocker) ? blocker.number() : 0;
-        sendProbes(blocker.transaction(), passed, initiator -> new Probe(initiator, number, 0, 0, 0));
+        sendProbes(
+            blocker.transaction(), passed, initiator -> new Probe(initiator, number, 0, 0, 0));
       }
     }
     return Action.WAIT;

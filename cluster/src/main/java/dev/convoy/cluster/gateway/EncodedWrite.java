@@ -1,11 +1,11 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.lock.RowKeys;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest.TableChange;
-import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.DeletedRange;
 import dev.convoy.storage.ShardCommand;
@@ -78,14 +78,20 @@ record EncodedWrite(
             new long[0],
             writes.stream().anyMatch(EncodedWrite::isDeleteOptional),
             RowKeys.sortDistinct(
-Longs.concat(writes.stream().map(write -> requireNonNull(write.lockKeys)).toArray(long[][]::new))),
+                Longs.concat(
+                    writes.stream()
+                        .map(write -> requireNonNull(write.lockKeys))
+                        .toArray(long[][]::new))),
             null));
   }
 
   long estimateBytes() {
     return OVERHEAD_BYTES
         + payload.length
-        + (long) Long.BYTES * (deletedRowIds.length + checkedRowIds.length + (lockKeys == null ? 0 : lockKeys.length));
+        + (long) Long.BYTES
+            * (deletedRowIds.length
+                + checkedRowIds.length
+                + (lockKeys == null ? 0 : lockKeys.length));
   }
 
   /** Returns a leading part of a payload that is too large for one log entry. */

@@ -1,9 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import com.google.common.base.Ticker;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.PredicateBinder;
@@ -29,7 +25,6 @@ import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.runtime.MemoryPool;
 import dev.convoy.transport.Transport;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -106,7 +101,6 @@ public final class Gateway {
             lease,
             lockTable,
             new PeerRouter(transport, nodeIds));
-
   }
 
   public Snapshot acquireSnapshot() {
@@ -146,10 +140,9 @@ public final class Gateway {
     return metadataReader.getLatestMetadata().catalog().schema();
   }
 
-
   RowLockClient getRowLockClient() {
- return rowLockClient;
-}
+    return rowLockClient;
+  }
 
   public Sequences getSequences() {
     return sequences;
@@ -240,7 +233,6 @@ public final class Gateway {
   public PredicateBinder getPredicateBinder() {
     return predicateBinder;
   }
-
 
   WriteMemory.Account openWriteAccount() {
     return writeMemory.openAccount();

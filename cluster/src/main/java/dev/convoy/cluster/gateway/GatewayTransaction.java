@@ -1,11 +1,9 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.function.Supplier;
-import dev.convoy.cluster.RowLockCollector;
-import dev.convoy.types.MemoryReservation;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.LockedRows;
+import dev.convoy.cluster.RowLockCollector;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.Transaction;
@@ -19,7 +17,7 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.TransactionId;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
@@ -29,10 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -157,16 +155,23 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public LockedRows lockRows(Snapshot snapshot, List<KeyedRead> keyedReads, @Nullable Supplier<List<KeyedRead>> neededReads) {
+  public LockedRows lockRows(
+      Snapshot snapshot,
+      List<KeyedRead> keyedReads,
+      @Nullable Supplier<List<KeyedRead>> neededReads) {
     Participants participants = context.getParticipants();
     keyedReads.forEach(read -> writes.prepareLookup(read.table(), read.keys()));
     int statementNumber = context.getStatementNumber();
     LockedRows rows =
-        participants.getRowLocks().lockStatementRows(
- statementNumber, context.getMetadata(),            keyedReads,
-            (metadata, groupId) ->
-                participants.createReadToken(metadata, groupId, statementNumber),
-            neededReads);
+        participants
+            .getRowLocks()
+            .lockStatementRows(
+                statementNumber,
+                context.getMetadata(),
+                keyedReads,
+                (metadata, groupId) ->
+                    participants.createReadToken(metadata, groupId, statementNumber),
+                neededReads);
     if (rows.hasChanged()) {
       if (context.getLockWaits().isReordering()) {
         throw SqlException.createChangedLockedRow();
@@ -228,7 +233,6 @@ final class GatewayTransaction implements Transaction {
     reads.checkDelete(table.tableId());
     reads.checkAddedColumns(table.tableId());
   }
-
 
   @Override
   public void checkRows(TableDescriptor table, Batch keys) {
@@ -360,7 +364,6 @@ final class GatewayTransaction implements Transaction {
     context.getLockWaits().setLockTimeout(timeout);
   }
 
-
   @Override
   public void advanceSnapshot(Snapshot snapshot) {
     MetadataSnapshot latest = Futures.await(gateway.readMetadata());
@@ -423,7 +426,9 @@ final class GatewayTransaction implements Transaction {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
     writes.rollBack(savepoint.statementNumber());
-context.findRowLocks().ifPresent(rowLocks -> rowLocks.discardWrites(savepoint.statementNumber()));
+    context
+        .findRowLocks()
+        .ifPresent(rowLocks -> rowLocks.discardWrites(savepoint.statementNumber()));
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
     context.advanceStatementNumber();
     schema.retainSchemaChanges(savepoint.schemaChangeCount());
@@ -438,7 +443,10 @@ context.findRowLocks().ifPresent(rowLocks -> rowLocks.discardWrites(savepoint.st
 
   @Override
   public void releaseRowLocksAfter(Savepoint savepoint) {
-context.findRowLocks().ifPresent(rowLocks -> rowLocks.releaseStatements(((SavedState) savepoint).statementNumber()));
+    context
+        .findRowLocks()
+        .ifPresent(
+            rowLocks -> rowLocks.releaseStatements(((SavedState) savepoint).statementNumber()));
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.lock.RowKeys;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.index.IndexProjection;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -78,7 +78,7 @@ final class IndexedTableWriter {
         Suppliers.memoize(
             () ->
                 RowAddress.listOrdinals(
- descriptor,
+                    descriptor,
                     Lists.transform(allIndexes, IndexState::descriptor),
                     index ->
                         Ints.asList(

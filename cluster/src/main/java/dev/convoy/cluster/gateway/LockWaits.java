@@ -29,7 +29,6 @@ final class LockWaits {
 
   private volatile boolean isReordering;
 
-
   private long totalNanos;
   private long firstWaitNanos;
   private volatile int restartStatement = Integer.MAX_VALUE;
@@ -49,10 +48,14 @@ final class LockWaits {
     }
   }
 
-  /** Returns {@code nanos}, or the earlier time at which a wait since {@code startNanos} expires. */
+  /**
+   * Returns {@code nanos}, or the earlier time at which a wait since {@code startNanos} expires.
+   */
   long limitToLockTimeout(long startNanos, long nanos) {
     long timeoutNanos = lockTimeout.toNanos();
-    return timeoutNanos > 0 && nanos - startNanos > timeoutNanos ? startNanos + timeoutNanos : nanos;
+    return timeoutNanos > 0 && nanos - startNanos > timeoutNanos
+        ? startNanos + timeoutNanos
+        : nanos;
   }
 
   boolean hasLockTimeout() {
@@ -62,12 +65,6 @@ final class LockWaits {
   void setRestartStatement(int statementNumber) {
     restartStatement = statementNumber;
   }
-
-
-
-
-
-
 
   /** Returns the first statement whose row locks a restart would release. */
   int getRestartStatement() {

@@ -45,12 +45,12 @@ final class Participants {
     this.waits = waits;
     this.gateway = gateway;
     this.transaction = transaction;
- rowLocks = new RowLocks(gateway, transaction, waits, this::checkFailure);
+    rowLocks = new RowLocks(gateway, transaction, waits, this::checkFailure);
   }
 
- RowLocks getRowLocks() {
- return rowLocks;
-}
+  RowLocks getRowLocks() {
+    return rowLocks;
+  }
 
   LockWaits getLockWaits() {
     return waits;
@@ -153,7 +153,7 @@ final class Participants {
         gateway,
         transaction,
         waits,
- rowLocks,
+        rowLocks,
         entry,
         isBuffered,
         requests.startRequest(),

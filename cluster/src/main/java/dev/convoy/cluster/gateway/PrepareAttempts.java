@@ -1,22 +1,19 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.Map;
-import java.util.Objects;
-import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ShardReply;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
-import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +47,7 @@ final class PrepareAttempts {
       Gateway gateway,
       TransactionId transaction,
       LockWaits waits,
- RowLocks rowLocks,
+      RowLocks rowLocks,
       ShardWrite entry,
       boolean isBuffered,
       PendingRequests.Request request,
@@ -58,7 +55,7 @@ final class PrepareAttempts {
     this.gateway = gateway;
     this.transaction = transaction;
     this.waits = waits;
- this.rowLocks = rowLocks;
+    this.rowLocks = rowLocks;
     shardId = entry.shardId();
     channel = gateway.getChannel(shardId);
     write = entry.write();
@@ -231,8 +228,6 @@ final class PrepareAttempts {
       throw new SqlException(SqlState.QUERY_CANCELED, "the write was abandoned by its transaction");
     }
   }
-
-
 
   private void failIfPresent(@Nullable Throwable cause) {
     if (cause != null) {

@@ -217,7 +217,8 @@ final class RowLockClient {
                   }
                 }
                 for (int groupId : groupIds) {
-                  if (request.participants().stream().noneMatch(shard -> shard.shardId() == groupId)) {
+                  if (request.participants().stream()
+                      .noneMatch(shard -> shard.shardId() == groupId)) {
                     tellLeader(groupId, createAbort(transaction));
                   }
                 }

@@ -396,7 +396,6 @@ final class RowLockRequest {
     return unsent;
   }
 
-
   private void releaseKeys(Part part, long[] retained, List<Release> unsent) {
     int releasedCount = part.keys.length - retained.length;
     part.keys = retained;

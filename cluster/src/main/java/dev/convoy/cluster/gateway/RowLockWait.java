@@ -95,7 +95,8 @@ final class RowLockWait implements AutoCloseable {
         eventCount = request.awaitEvent(eventCount, startInspectionIfDue());
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
-        throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request", e);
+        throw new SqlException(
+            SqlState.QUERY_CANCELED, "canceling statement due to user request", e);
       }
     }
   }

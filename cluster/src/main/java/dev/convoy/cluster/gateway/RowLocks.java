@@ -20,7 +20,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -60,7 +59,6 @@ final class RowLocks {
   @GuardedBy("this")
   private int lastNumber;
 
-
   @GuardedBy("this")
   private @Nullable Long firstHoldNanos;
 
@@ -90,13 +88,13 @@ final class RowLocks {
    * rolled back. Until this returns, another request may take some of them, which only prolongs the
    * call.
    *
-   * <p>The requests leave with {@code metadata}. The rows also include the
-   * commits of {@code snapshot}, which may still be on its way. Afterwards this node's latest
-   * metadata has the commit of each row that has changed.
+   * <p>The requests leave with {@code metadata}. The rows also include the commits of {@code
+   * snapshot}, which may still be on its way. Afterwards this node's latest metadata has the commit
+   * of each row that has changed.
    */
   LockedRows lockRows(
       int statementNumber,
- MetadataSnapshot metadata,
+      MetadataSnapshot metadata,
       List<KeyedRead> reads,
       CompletableFuture<MetadataSnapshot> snapshot,
       TokenFactory tokens) {
@@ -109,9 +107,14 @@ final class RowLocks {
    * neededReads}.
    */
   LockedRows lockStatementRows(
- int statementNumber, MetadataSnapshot metadata,      List<KeyedRead> reads, TokenFactory tokens, @Nullable Supplier<List<KeyedRead>> neededReads) {
+      int statementNumber,
+      MetadataSnapshot metadata,
+      List<KeyedRead> reads,
+      TokenFactory tokens,
+      @Nullable Supplier<List<KeyedRead>> neededReads) {
     return lockRows(
-statementNumber, metadata,
+        statementNumber,
+        metadata,
         reads,
         CompletableFuture.completedFuture(metadata),
         tokens,
@@ -121,7 +124,7 @@ statementNumber, metadata,
 
   private LockedRows lockRows(
       int statementNumber,
- MetadataSnapshot metadata,
+      MetadataSnapshot metadata,
       List<KeyedRead> reads,
       CompletableFuture<MetadataSnapshot> snapshot,
       TokenFactory tokens,
@@ -223,7 +226,9 @@ statementNumber, metadata,
       if (lastNumber == 0 && !isClosed) {
         client.register(transaction, this);
       }
-      request = new RowLockRequest(client, transaction, ++lastNumber, statementNumber, rank, targetsByGroup);
+      request =
+          new RowLockRequest(
+              client, transaction, ++lastNumber, statementNumber, rank, targetsByGroup);
       requests.put(lastNumber, request);
     }
     request.queueAt(rank);
@@ -255,7 +260,6 @@ statementNumber, metadata,
       }
     }
   }
-
 
   /** Releases the keys that the statement has not written. Its prepares keep their own rows. */
   synchronized void finishStatement() {
@@ -306,7 +310,7 @@ statementNumber, metadata,
       unsentReleases.add(release);
       unsentKeyCount += KEYS_PER_REQUEST + release.keyCount();
     }
-if (unsentKeyCount > Limits.getLimit("unsent row lock releases", 1, MAX_UNSENT_KEY_COUNT)) {
+    if (unsentKeyCount > Limits.getLimit("unsent row lock releases", 1, MAX_UNSENT_KEY_COUNT)) {
       unsentReleases.stream()
           .collect(
               Collectors.groupingBy(

@@ -5,7 +5,6 @@ import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.SchemaChange;
-import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlException;

@@ -5,7 +5,6 @@ import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.cluster.shard.ShardReply;
-import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
@@ -43,8 +42,6 @@ final class ShardChannel {
 
     return append(commands, new ShardClient.Options(locks, cancellation));
   }
-
-
 
   /** See {@link ShardClient#appendChunk}. */
   CompletableFuture<ShardReply.Applied> sendChunk(

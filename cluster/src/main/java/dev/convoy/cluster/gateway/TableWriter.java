@@ -1,22 +1,19 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.lock.RowKeys;
-import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import dev.convoy.cluster.ShardMap;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.storage.RowIds;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
@@ -58,7 +55,6 @@ final class TableWriter {
 
   /** Smaller buffers are encoded faster than another thread wakes. */
   private static final long MAX_INLINE_BYTES = 32 << 10;
-
 
   private final Gateway gateway;
   private final Participants participants;
@@ -132,7 +128,9 @@ final class TableWriter {
     insertedRowCount.add(rows.getRowCount());
   }
 
-  /** As {@link #deleteRows(Vector, int[])}, for rows on which another transaction may have a lock. */
+  /**
+   * As {@link #deleteRows(Vector, int[])}, for rows on which another transaction may have a lock.
+   */
   void deleteAddressedRows(Batch addresses, int[] shardIndexes) {
     long[] keys = RowKeys.hashAddresses(table, addresses);
     routeRows(

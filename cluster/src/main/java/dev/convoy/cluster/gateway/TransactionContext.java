@@ -93,8 +93,8 @@ final class TransactionContext {
   }
 
   Optional<RowLocks> findRowLocks() {
- return findParticipants().map(Participants::getRowLocks);
-}
+    return findParticipants().map(Participants::getRowLocks);
+  }
 
   int getStatementNumber() {
     return statementNumber;

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.lock.RowKeys;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
@@ -10,7 +10,6 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.storage.TransactionId;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
 import java.util.HashSet;
@@ -115,11 +114,13 @@ final class TransactionWrites {
   /** See {@link IndexedTableWriter#replaceRows}. */
   void replaceRows(TableDescriptor table, Batch keys, @Nullable Batch newRows) {
     if (keys.getRowCount() > 0) {
-      context.getParticipants().getRowLocks().recordWrites(() -> RowKeys.hashAddresses(table, keys));
+      context
+          .getParticipants()
+          .getRowLocks()
+          .recordWrites(() -> RowKeys.hashAddresses(table, keys));
       getWriter(table).replaceRows(keys, newRows);
     }
   }
-
 
   void checkRows(TableDescriptor table, Batch keys) {
     if (keys.getRowCount() > 0) {
@@ -158,7 +159,6 @@ final class TransactionWrites {
     deletes.forEach(this::recordChange);
     return OptionalLong.of(deletes.isEmpty() ? 0 : deletes.getFirst().deletedRowCount());
   }
-
 
   void recordChange(CommitRequest.TableChange change) {
     changes.addChange(context.getStatementNumber(), change);

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.lock.RowKeys;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.runtime.Limits;
 import dev.convoy.types.SqlException;

@@ -2,10 +2,10 @@ package dev.convoy.cluster.lock;
 
 import com.google.common.primitives.Ints;
 import dev.convoy.plan.catalog.RowAddress;
-import dev.convoy.types.vector.LongVector;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.RowIds;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.stream.IntStream;

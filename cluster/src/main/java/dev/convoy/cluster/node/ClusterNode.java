@@ -174,7 +174,7 @@ public final class ClusterNode implements Cluster {
             resources.getMemoryPool(),
             shardId -> metadata.readFloor(shardId, MetadataClient.TIMEOUT),
             metadata.getAcceptedLosses(),
- Epochs::getNodeId);
+            Epochs::getNodeId);
     replicas =
         new LocalReplicas(
             nodeId, host, topology, metadataService, shardService, compactionExecutor);
@@ -199,7 +199,15 @@ public final class ClusterNode implements Cluster {
         new HealthTracker(host, gateway, heartbeats, topology, replicas, shardService, resources);
     gateway.addHeartbeatListener(health::recordClusterHealth);
     gateway.addHeartbeatListener(_ -> history.recordClusterVersion(health.getClusterVersion()));
-    groups = new GroupReconciler(nodeId, host, topology, gateway, metadata, shardService.getRowLocks(), health::isSuspect);
+    groups =
+        new GroupReconciler(
+            nodeId,
+            host,
+            topology,
+            gateway,
+            metadata,
+            shardService.getRowLocks(),
+            health::isSuspect);
     commands =
         new RecoveryCommands(
             transport, exchange, peers, metadata, new LostSwitchSearch(transport, topology, host));
@@ -468,7 +476,6 @@ public final class ClusterNode implements Cluster {
                 .map(shards::measureShard)
                 .toList()));
   }
-
 
   @Override
   public Sequences getSequences() {

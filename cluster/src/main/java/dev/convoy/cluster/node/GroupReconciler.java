@@ -1,6 +1,5 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.shard.RowLockService;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -12,6 +11,7 @@ import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.raft.Voters;
+import dev.convoy.cluster.shard.RowLockService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,7 +56,7 @@ final class GroupReconciler {
       MetadataClient metadata,
       RowLockService rowLocks,
       IntPredicate isSuspect) {
- this.rowLocks = rowLocks;
+    this.rowLocks = rowLocks;
     this.localNodeId = localNodeId;
     this.host = host;
     this.topology = topology;

@@ -1,8 +1,8 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.shard.RowLockService;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.shard.RowLockService;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.cluster.shard.ShardService;
@@ -18,9 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Aborts the transactions that stay pending or hold row locks on the shards that this node leads although they have
- * finished: their gateway died, their abort was lost, or a prepare arrived late. A follower does
- * the same for the transactions that its leader may lack.
+ * Aborts the transactions that stay pending or hold row locks on the shards that this node leads
+ * although they have finished: their gateway died, their abort was lost, or a prepare arrived late.
+ * A follower does the same for the transactions that its leader may lack.
  */
 final class OrphanCleaner {
   /** The period of {@link #abortOrphans}. */
@@ -52,8 +52,7 @@ final class OrphanCleaner {
         .getRunningReplicas()
         .forEach(
             (groupId, replica) -> {
-              Set<TransactionId> contended =
-                  rowLocks.repeatContentions(groupId);
+              Set<TransactionId> contended = rowLocks.repeatContentions(groupId);
               if (contended.isEmpty() && !isFullScan) {
                 return;
               }
@@ -74,10 +73,12 @@ final class OrphanCleaner {
                 var _ =
                     metadata
                         .findFinished(suspects, contended)
-                        .thenCompose(finished -> {
-                          rowLocks.releaseEnded(groupId, finished);
-                          return abortUnlessCommitted(groupId, finished.stream().filter(store::isPending).toList());
-                        })
+                        .thenCompose(
+                            finished -> {
+                              rowLocks.releaseEnded(groupId, finished);
+                              return abortUnlessCommitted(
+                                  groupId, finished.stream().filter(store::isPending).toList());
+                            })
                         .whenComplete((_, _) -> busyGroupIds.remove(groupId));
               }
             });

@@ -1,11 +1,9 @@
 package dev.convoy.cluster.shard;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.ScanRequest;
-import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -13,11 +11,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.BatchCodec;
-import dev.convoy.types.io.ByteReader;
-import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.Interned;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
@@ -103,7 +97,9 @@ public final class KeyLookupService {
                 () ->
                     BatchSource.of(
                         reply.batches().stream()
-                            .map(bytes -> RowCodec.decodeBatch(bytes, lookup.table(), lookup.ordinals()))
+                            .map(
+                                bytes ->
+                                    RowCodec.decodeBatch(bytes, lookup.table(), lookup.ordinals()))
                             .toList()));
   }
 
@@ -151,7 +147,4 @@ public final class KeyLookupService {
         ScanRequest.createKeyLookup(lookup.table(), lookup.ordinals(), lookup.keys()),
         new YieldingTask(cancellationCheck));
   }
-
-
-
 }

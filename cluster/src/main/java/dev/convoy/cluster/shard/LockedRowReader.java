@@ -1,9 +1,7 @@
 package dev.convoy.cluster.shard;
 
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.types.vector.LongVector;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.shard.RowLockProtocol.Acquire;
@@ -24,9 +22,11 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.KeyIndex;
+import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -178,10 +178,12 @@ final class LockedRowReader {
     for (TableKeys locked : tables) {
       if (locked.read().table().tableId() == table.tableId()) {
         ScanRequest scan = ScanRequest.createKeyLookup(table, ordinals, locked.keys());
-        try (BatchSource rows = store.createReader(snapshot).scan(scan, new YieldingTask(() -> {}))) {
+        try (BatchSource rows =
+            store.createReader(snapshot).scan(scan, new YieldingTask(() -> {}))) {
           for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
             long[] keys = RowKeys.hashKeys(table, batch);
-            LongVector values = (LongVector) batch.getVector(ordinals.indexOf(rangeOrdinal)).flatten();
+            LongVector values =
+                (LongVector) batch.getVector(ordinals.indexOf(rangeOrdinal)).flatten();
             for (int row = 0; row < keys.length; row++) {
               if (!values.isNull(row)
                   && values.getValues()[row] >= range.minimum()

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.shard;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.function.LongToIntFunction;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.RunningReplica;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 
 /** Serves the row locks of the shards that this node leads. Thread-safe. */
@@ -54,8 +54,12 @@ public final class RowLockService {
 
   private record Inheritance(Handover handover, long receivedNanos) {}
 
-  RowLockService(Transport transport, ShardService shards, MemoryPool memoryPool, LongToIntFunction nodeIdsByEpoch) {
-this.nodeIdsByEpoch = nodeIdsByEpoch;
+  RowLockService(
+      Transport transport,
+      ShardService shards,
+      MemoryPool memoryPool,
+      LongToIntFunction nodeIdsByEpoch) {
+    this.nodeIdsByEpoch = nodeIdsByEpoch;
     this.transport = transport;
     this.shards = shards;
     this.memoryPool = memoryPool;
@@ -68,7 +72,8 @@ this.nodeIdsByEpoch = nodeIdsByEpoch;
     Leadership leadership = getLeadership(part.groupId());
     return CompletableFuture.completedFuture(part.body())
         .thenComposeAsync(
-            body -> serveRequest(leadership, RecordCodec.decode(body, RowLockProtocol.Request.class)),
+            body ->
+                serveRequest(leadership, RecordCodec.decode(body, RowLockProtocol.Request.class)),
             Thread::startVirtualThread)
         .thenApply(reply -> new Part(part.groupId(), RecordCodec.encode(reply)));
   }
@@ -316,7 +321,8 @@ this.nodeIdsByEpoch = nodeIdsByEpoch;
 
     @Override
     public void sendNotice(TransactionId transaction, RowLockProtocol.Notice notice) {
-      transport.send(nodeIdsByEpoch.applyAsInt(transaction.epoch()), RowLockProtocol.NOTICE, notice);
+      transport.send(
+          nodeIdsByEpoch.applyAsInt(transaction.epoch()), RowLockProtocol.NOTICE, notice);
     }
 
     @Override

@@ -1,15 +1,13 @@
 package dev.convoy.cluster.shard;
 
-import java.util.function.BooleanSupplier;
-import dev.convoy.transport.Endpoint;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummary;
+import dev.convoy.transport.Endpoint;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -19,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +125,8 @@ public final class ShardClient {
             TIMEOUT,
             attempt ->
                 isAbandoned.getAsBoolean()
-                    ? CompletableFuture.<RowLockProtocol.Part>failedFuture(createCancellationFailure())
+                    ? CompletableFuture.<RowLockProtocol.Part>failedFuture(
+                        createCancellationFailure())
                     : attempt.send(endpoint, part, REPLY_TIMEOUT))
         .thenApply(reply -> RecordCodec.decode(reply.body(), RowLockProtocol.Reply.class));
   }

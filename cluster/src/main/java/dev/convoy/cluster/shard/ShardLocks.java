@@ -1,8 +1,7 @@
 package dev.convoy.cluster.shard;
 
 import static java.util.Objects.requireNonNull;
-import dev.convoy.storage.ShardCommand;
-import java.util.OptionalLong;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
@@ -16,6 +15,7 @@ import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
 import dev.convoy.cluster.shard.RowLockProtocol.Reply;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.Outcome;
+import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.types.SqlException;
@@ -24,14 +24,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -276,7 +274,8 @@ final class ShardLocks {
   @GuardedBy("this")
   private List<Outcome> listCommits() {
     List<Outcome> commits = new ArrayList<>();
-    commitVersions.forEach((transaction, version) -> commits.add(new Outcome(transaction, version)));
+    commitVersions.forEach(
+        (transaction, version) -> commits.add(new Outcome(transaction, version)));
     return commits;
   }
 

@@ -2,7 +2,6 @@ package dev.convoy.cluster.shard;
 
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummary;
@@ -37,8 +36,6 @@ final class ShardProtocol {
   @Tag("Append")
   record Append(
       int groupId, long ticketId, boolean hasInserts, byte[] entry, List<LockSet> locks) {}
-
-
 
   /** Asks for room for a large entry. The reply comes when the leader has it. */
   @Tag("Reserve")

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.shard;
 
-import java.util.function.LongToIntFunction;
 import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.ShardSize;
@@ -33,6 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongToIntFunction;
 
 /** Serves reads and writes from this node's shard replicas. */
 public final class ShardService {
@@ -67,7 +67,8 @@ public final class ShardService {
       Executor summaryExecutor,
       MemoryPool memoryPool,
       IntFunction<CompletableFuture<CommitFloor>> floorReader,
-      AcceptedLosses losses, LongToIntFunction nodeIdsByEpoch) {
+      AcceptedLosses losses,
+      LongToIntFunction nodeIdsByEpoch) {
     pendingLossCheck = new PendingLossCheck(floorReader, losses);
     writeMemory = new ReplicaWriteMemory(memoryPool);
     this.localNodeId = transport.getLocalNodeId();
@@ -329,7 +330,8 @@ public final class ShardService {
       requireDiskSpace(request.groupId(), leader);
     }
     writeMemory.checkEntry(leader.getState().getStore(), request.entry());
-    return pendingLossCheck.proposeEntry(request, () -> rowLocks.proposeUnlessLocked(request, () -> submitEntry(request)));
+    return pendingLossCheck.proposeEntry(
+        request, () -> rowLocks.proposeUnlessLocked(request, () -> submitEntry(request)));
   }
 
   private CompletableFuture<ShardReply> submitEntry(ShardProtocol.Append request) {

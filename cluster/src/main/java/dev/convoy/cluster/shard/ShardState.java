@@ -1,6 +1,5 @@
 package dev.convoy.cluster.shard;
 
-import java.util.function.Consumer;
 import dev.convoy.cluster.migration.shard.LegacyShardLog;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -113,12 +113,13 @@ public final class ShardState implements ReplicatedState {
 
   @Override
   public Object apply(byte[] command, LogPosition position) {
-    Object reply = RecordCodec.isEncodingOf(command, EntryGroup.class)
-        ? new EntryGroup.Replies(
-            RecordCodec.decode(command, EntryGroup.class).entries().stream()
-                .map(entry -> applyEntry(entry, position))
-                .toList())
-        : applyEntry(command, position);
+    Object reply =
+        RecordCodec.isEncodingOf(command, EntryGroup.class)
+            ? new EntryGroup.Replies(
+                RecordCodec.decode(command, EntryGroup.class).entries().stream()
+                    .map(entry -> applyEntry(entry, position))
+                    .toList())
+            : applyEntry(command, position);
     appliedPosition = position;
     return reply;
   }

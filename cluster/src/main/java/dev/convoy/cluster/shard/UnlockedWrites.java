@@ -27,7 +27,6 @@ final class UnlockedWrites {
 
   private final Map<TransactionId, Set<Long>> tableIdsByTransaction = new HashMap<>();
 
-
   UnlockedWrites(ReplicaStore store) {
     this.store = store;
     for (TransactionId inherited : store.getPendingTransactions()) {
@@ -82,11 +81,12 @@ final class UnlockedWrites {
   boolean mayBePending(Acquire request) {
     removeDecided();
     return tableIdsByTransaction.entrySet().stream()
-            .filter(entry -> !entry.getKey().equals(request.transaction()))
-            .anyMatch(entry -> entry.getValue().stream().anyMatch(id -> readsTable(request, id)));
+        .filter(entry -> !entry.getKey().equals(request.transaction()))
+        .anyMatch(entry -> entry.getValue().stream().anyMatch(id -> readsTable(request, id)));
   }
 
   private static boolean readsTable(Acquire request, long tableId) {
-    return request.reads().stream().anyMatch(read -> tableId == ALL_TABLES || read.table().tableId() == tableId);
+    return request.reads().stream()
+        .anyMatch(read -> tableId == ALL_TABLES || read.table().tableId() == tableId);
   }
 }

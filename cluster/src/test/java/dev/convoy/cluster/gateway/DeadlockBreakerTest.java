@@ -1,13 +1,11 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.gateway.RowLockClient.Hold;
-import dev.convoy.cluster.shard.RowLockProtocol;
-import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.gateway.DeadlockBreaker.RowWaiter;
-import dev.convoy.storage.CommandResult;
-import dev.convoy.storage.CommandResult.Blocked;
+import dev.convoy.cluster.gateway.RowLockClient.Hold;
+import dev.convoy.cluster.shard.RowLockProtocol;
+import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
@@ -56,7 +54,8 @@ final class DeadlockBreakerTest {
         Transport.start(
             new TransportConfiguration(
                 1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
-      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of, (_, _, _) -> new Hold.Firm());
+      DeadlockBreaker breaker =
+          new DeadlockBreaker(transport, List::of, (_, _, _) -> new Hold.Firm());
       // With one startNanos for all waits, no unread probe expires on a slow machine.
       long startNanos = System.nanoTime();
       assertThat(
@@ -91,7 +90,8 @@ final class DeadlockBreakerTest {
         Transport.start(
             new TransportConfiguration(
                 1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
-      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of, (_, _, _) -> new Hold.Firm());
+      DeadlockBreaker breaker =
+          new DeadlockBreaker(transport, List::of, (_, _, _) -> new Hold.Firm());
       Set<Long> victims = new HashSet<>();
       for (int round = 0; round < roundCount; round++) {
         for (int i = 0; i + 1 < chain.size(); i++) {

@@ -8,7 +8,7 @@ import dev.convoy.cluster.lock.LockRequest;
 import dev.convoy.cluster.lock.LockUpdate;
 import dev.convoy.cluster.lock.NodeLockTable;
 import dev.convoy.cluster.lock.RelationLock;
-import dev.convoy.storage.CommandResult;
+import dev.convoy.cluster.shard.RowLockProtocol;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
@@ -86,12 +86,13 @@ final class LockQueueProbeTest {
         Transport.start(
             new TransportConfiguration(
                 1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
-      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of);
+      DeadlockBreaker breaker =
+          new DeadlockBreaker(transport, List::of, (_, _, _) -> new RowLockClient.Hold.Firm());
       for (int round = 0; round < 10; round++) {
         assertThat(
                 breaker.reportWait(
                     new DeadlockBreaker.RowWaiter(queue.getFirst().transaction(), 2, 2),
-                    new CommandResult.Blocked(queue.getLast().transaction(), 1),
+                    List.of(new RowLockProtocol.Blocker(queue.getLast().transaction(), 0, 1, 0)),
                     startNanos))
             .isEqualTo(Action.WAIT);
         for (LockRequest waiter : queue.subList(1, queue.size())) {

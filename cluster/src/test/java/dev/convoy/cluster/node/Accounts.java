@@ -1,15 +1,11 @@
 package dev.convoy.cluster.node;
 
-import java.util.Collections;
-import java.util.HashMap;
-import dev.convoy.cluster.KeyedRead;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.FlatVector;
-import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
 import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -18,7 +14,11 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.FlatVector;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -106,12 +106,16 @@ record Accounts(TestCluster cluster, TableDescriptor table) {
   Map<Long, Long> lock(Transaction transaction, long... ids) {
     KeyedRead read =
         new KeyedRead(
-            table, List.of(0, 1), new Batch(ids.length, FlatVector.of(SqlType.BIGINT, Longs.asList(ids))));
+            table,
+            List.of(0, 1),
+            new Batch(ids.length, FlatVector.of(SqlType.BIGINT, Longs.asList(ids))));
     Map<Long, Long> balances = new HashMap<>();
     try (Snapshot snapshot = transaction.acquireSnapshot()) {
-      for (Batch rows : transaction.lockRows(snapshot, List.of(read), null).rowsByRead().getFirst()) {
+      for (Batch rows :
+          transaction.lockRows(snapshot, List.of(read), null).rowsByRead().getFirst()) {
         for (int row = 0; row < rows.getRowCount(); row++) {
-          balances.put((Long) rows.getVector(0).getValue(row), (Long) rows.getVector(1).getValue(row));
+          balances.put(
+              (Long) rows.getVector(0).getValue(row), (Long) rows.getVector(1).getValue(row));
         }
       }
     }

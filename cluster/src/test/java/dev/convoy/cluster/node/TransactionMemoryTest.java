@@ -2,17 +2,12 @@ package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.FlatVector;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,5 +53,4 @@ final class TransactionMemoryTest {
         "only the committed table is stored",
         () -> listStoredTableIds().equals(Set.of(accounts.table().tableId())));
   }
-
 }

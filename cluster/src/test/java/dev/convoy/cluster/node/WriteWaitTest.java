@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.FlatVector;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +99,7 @@ final class WriteWaitTest {
     accounts.commitInsert(1, 0, 2);
     try (Transaction holder = accounts.begin(1);
         Transaction writer = accounts.begin(1)) {
- accounts.lock(holder, 0);
+      accounts.lock(holder, 0);
       if (!isRangeDelete) {
         // An earlier write to the table does not exempt the transaction.
         accounts.addToBalance(writer, 1, 5);

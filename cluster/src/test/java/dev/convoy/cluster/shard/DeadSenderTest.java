@@ -38,7 +38,7 @@ final class DeadSenderTest {
             new MemoryPool(1 << 20),
             _ -> new CompletableFuture<>(),
             new AcceptedLosses(() -> 0),
- _ -> DEAD_NODE_ID);
+            _ -> DEAD_NODE_ID);
     ByteWindow window = service.getWindow(0);
     assertThat(window.request(DEAD_NODE_ID, 1, 10)).isDone();
 

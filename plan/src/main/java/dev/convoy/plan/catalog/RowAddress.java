@@ -16,8 +16,8 @@ public final class RowAddress {
   private RowAddress() {}
 
   /**
-   * Returns the table columns that lock a row and locate it in {@code indexes}. For an update, their other
-   * columns follow, which tell whether an index changes.
+   * Returns the table columns that lock a row and locate it in {@code indexes}. For an update,
+   * their other columns follow, which tell whether an index changes.
    *
    * @param predicateOrdinals the columns of an index's predicate, ascending
    */

@@ -1,12 +1,11 @@
 package dev.convoy.server.local;
 
 import dev.convoy.cluster.LockedRows;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.vector.Batch;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link LocalPlan} needs from the statement that runs it. */
 public interface LocalEnvironment {

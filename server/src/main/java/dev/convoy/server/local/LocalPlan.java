@@ -1,6 +1,5 @@
 package dev.convoy.server.local;
 
-import java.util.ArrayList;
 import dev.convoy.optimizer.rewrite.PlainBarriers;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.PlanNode;
@@ -11,6 +10,7 @@ import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

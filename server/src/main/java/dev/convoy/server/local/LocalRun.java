@@ -1,6 +1,5 @@
 package dev.convoy.server.local;
 
-import com.google.common.collect.Sets;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;

@@ -1,8 +1,5 @@
 package dev.convoy.server.local;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.function.Consumer;
 import dev.convoy.cluster.LockedRows;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.node.Scan;
@@ -12,9 +9,12 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.KeyIndex;
 import dev.convoy.types.vector.RowSelector;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * @param residual the rest of the join condition, if there is one
  */
 record LookupJoin(
-    Scan scan, LocalPlan.Step keys, LookupJoin.@Nullable Condition residual, boolean isResidualVolatile, boolean isOuter)
+    Scan scan,
+    LocalPlan.Step keys,
+    LookupJoin.@Nullable Condition residual,
+    boolean isResidualVolatile,
+    boolean isOuter)
     implements LocalPlan.Step {
   /** A compiled predicate. */
   interface Condition {
@@ -96,7 +100,8 @@ record LookupJoin(
           : selectElements(
               rows,
               condition.selectRows(
-                  createPairs(probe.inputs().get(inputIndex), rows, found.toBatch(), matches), run));
+                  createPairs(probe.inputs().get(inputIndex), rows, found.toBatch(), matches),
+                  run));
     }
   }
 

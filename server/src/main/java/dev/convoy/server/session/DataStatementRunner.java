@@ -1,6 +1,5 @@
 package dev.convoy.server.session;
 
-import dev.convoy.server.statement.RetryLocks;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
@@ -24,6 +23,7 @@ import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.RemotePlanning;
 import dev.convoy.server.statement.RepositoryRequests;
 import dev.convoy.server.statement.ResultColumns;
+import dev.convoy.server.statement.RetryLocks;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.SchemaWriter;
 import dev.convoy.server.statement.SelectRunner;
@@ -130,7 +130,7 @@ final class DataStatementRunner {
               trace,
               successor,
               context -> runChange(parsed, parameters, context, resultCheck),
- context -> lockRowsForRetry(statement, parameters, context));
+              context -> lockRowsForRetry(statement, parameters, context));
     } catch (SqlException failure) {
       throw trace.hidesKeyValues() ? ErrorRedaction.removeKeyValues(failure) : failure;
     }

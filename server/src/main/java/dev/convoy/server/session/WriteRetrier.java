@@ -1,12 +1,11 @@
 package dev.convoy.server.session;
 
-import java.util.function.Consumer;
-import dev.convoy.runtime.Limits;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.runtime.Limits;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -114,9 +114,11 @@ final class WriteRetrier {
           throw failure;
         }
         locksRowsFirst =
-            (reason == ConflictReason.CONCURRENT_UPDATE || reason == ConflictReason.STATEMENT_DEADLOCK)
+            (reason == ConflictReason.CONCURRENT_UPDATE
+                    || reason == ConflictReason.STATEMENT_DEADLOCK)
                 && (retryCount > 0
-                    || trace.getRowCount() >= Limits.getLimit("rows locked for a retry", 1, MIN_LOCKED_ROW_COUNT));
+                    || trace.getRowCount()
+                        >= Limits.getLimit("rows locked for a retry", 1, MIN_LOCKED_ROW_COUNT));
         if (hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos, switchNanos)) {
           if (!hasShardMapChanged(context)) {
             throw failure;

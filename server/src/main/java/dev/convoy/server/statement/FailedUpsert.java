@@ -1,9 +1,9 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableConstraint;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -129,8 +129,8 @@ public record FailedUpsert(
 
   /** Keeps the row id and the keys, so that no default is evaluated without need. */
   private static BoundQuery selectRowKeys(BoundStatement.Write write) {
- BoundQuery query = write.query();
- int count = RowAddress.countKeyColumns(write.table());
+    BoundQuery query = write.query();
+    int count = RowAddress.countKeyColumns(write.table());
     List<Column> columns = query.plan().getOutputColumns().subList(0, count);
     return new BoundQuery(
         new Project(

@@ -1,13 +1,10 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.cluster.LockedRows;
-import java.util.function.Function;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.ConflictReason;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import dev.convoy.cluster.KeyedRead;
+import dev.convoy.cluster.LockedRows;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.optimizer.binder.BoundQuery;
@@ -30,13 +27,14 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Values;
 import dev.convoy.runtime.QueryResources;
-import dev.convoy.server.activity.Phase;
 import dev.convoy.server.local.LocalEnvironment;
 import dev.convoy.server.local.LocalPlan;
 import dev.convoy.server.local.LocalResult;
 import dev.convoy.server.local.ResidentRows;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -48,20 +46,22 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows by primary key for a local plan, and locks those of {@code writtenTable}. One query reads the shards whose direct lookup fails.
+ * Reads rows by primary key for a local plan, and locks those of {@code writtenTable}. One query
+ * reads the shards whose direct lookup fails.
  */
-record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTable) implements LocalEnvironment {
+record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTable)
+    implements LocalEnvironment {
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
-
   KeyLookup(StatementContext context) {
- this(context, null);
-}
+    this(context, null);
+  }
 
   /** See {@link LocalPlan#tryRun}. */
   @Nullable LocalWrite tryRunPlan(LocalPlan plan, List<FlatVector> parameters) {
@@ -97,7 +97,8 @@ record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTabl
   }
 
   @Override
-  public @Nullable LockedRows lockRows(Scan scan, Batch keys, @Nullable Supplier<Batch> neededKeys) {
+  public @Nullable LockedRows lockRows(
+      Scan scan, Batch keys, @Nullable Supplier<Batch> neededKeys) {
     Function<Batch, List<KeyedRead>> toReads =
         batch -> List.of(new KeyedRead(scan.table(), scan.ordinals(), batch));
     context.session().getCanceller().watchWrites(context.transaction());
@@ -119,7 +120,6 @@ record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTabl
       return null;
     }
   }
-
 
   @Override
   public ResidentRows getResidentRows() {

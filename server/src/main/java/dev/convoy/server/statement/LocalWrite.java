@@ -17,13 +17,13 @@ final class LocalWrite implements BatchSource {
 
     this.resources = resources;
     rows = BatchSource.of(result.batches());
- isLocked = result.isLocked();
+    isLocked = result.isLocked();
   }
 
- /** See {@link LocalResult#isLocked}. */
- boolean isLocked() {
- return isLocked;
-}
+  /** See {@link LocalResult#isLocked}. */
+  boolean isLocked() {
+    return isLocked;
+  }
 
   @Override
   public @Nullable Batch readBatch() {

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import java.util.function.Function;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableConstraint;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -140,7 +140,6 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
             sentCount -> tagPrefix + sentCount);
   }
 
-
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
     new SchemaWriter(context).prepareCopy(copy.table());
     WriteTarget target = WriteTarget.open(context, copy.table());
@@ -216,10 +215,12 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
               writeRows(
                   write,
                   returning,
-                  source -> batch -> {
-                    prepareToWrite();
-                    return checks.removeSkippedRows(batch, source instanceof LocalWrite local && local.isLocked());
-                  },
+                  source ->
+                      batch -> {
+                        prepareToWrite();
+                        return checks.removeSkippedRows(
+                            batch, source instanceof LocalWrite local && local.isLocked());
+                      },
                   consumer));
     }
   }
@@ -269,7 +270,8 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
                         Optional.ofNullable(
                             LocalPlan.tryCompile(query.plan(), List.of(), context.evaluation())))
                 .orElse(null);
-    BatchSource rows = plan == null ? null : new KeyLookup(context, writtenTable).tryRunPlan(plan, List.of());
+    BatchSource rows =
+        plan == null ? null : new KeyLookup(context, writtenTable).tryRunPlan(plan, List.of());
     return rows != null ? rows : new QueryRunner(context).openQuery(query);
   }
 

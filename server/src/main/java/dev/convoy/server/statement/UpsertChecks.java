@@ -1,9 +1,9 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.copy.NotNullConstraint;
@@ -37,13 +37,15 @@ record UpsertChecks(
 
   private static final int MAX_DUPLICATE_RETRY_COUNT = 16;
 
-  /** Returns the rows of {@code batch} that are written, and queues the check of the others unless the statement has locked them. */
+  /**
+   * Returns the rows of {@code batch} that are written, and queues the check of the others unless
+   * the statement has locked them.
+   */
   Batch removeSkippedRows(Batch batch, boolean isLocked) {
     Vector flags = batch.getVector(write.getAddressColumnCount() + write.table().columns().size());
     IntPredicate isWritten = row -> Boolean.TRUE.equals(flags.getValue(row));
     if (!isLocked && checksSkippedRows()) {
-      target.checkRows(
-          RowWriter.selectRows(selectKeyColumns(batch), isWritten.negate()));
+      target.checkRows(RowWriter.selectRows(selectKeyColumns(batch), isWritten.negate()));
     }
     Batch written = RowWriter.selectRows(batch, isWritten);
     if (!isLocked && isVolatileUpdate(write)) {
@@ -86,8 +88,7 @@ record UpsertChecks(
     } catch (SqlException failure) {
       IntPredicate isProposed = written.getVector(0)::isNull;
       var _ = checkConstraints(RowWriter.selectRows(written, isProposed));
-      target.checkRows(
-          RowWriter.selectRows(selectKeyColumns(written), isProposed.negate()));
+      target.checkRows(RowWriter.selectRows(selectKeyColumns(written), isProposed.negate()));
       context.transaction().flush();
       throw failure;
     }

@@ -1,9 +1,5 @@
 package dev.convoy.storage.replica;
 
-import dev.convoy.storage.write.PendingWrites;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.AcceptedLoss;
 import dev.convoy.storage.CommandResult;
@@ -22,11 +18,14 @@ import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.write.PendingWrites;
 import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard replica. Thread-safe. Scans never wait for commands, and commands wait for compaction

@@ -1,6 +1,5 @@
 package dev.convoy.storage.write;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
@@ -17,7 +16,6 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
