@@ -4,6 +4,7 @@ import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.LockedRows;
+import dev.convoy.cluster.RowLockCollector;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.TableLocks;
 import dev.convoy.cluster.Transaction;
@@ -17,7 +18,7 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.TransactionId;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
@@ -27,10 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,6 @@ final class GatewayTransaction implements Transaction {
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final TransactionLocks locks;
   private final TransactionReads reads;
-  private final RowLocks rowLocks;
-  private WriteAdmission.@Nullable Permit permit;
 
   private record SavedState(
       int statementNumber,
@@ -80,12 +79,9 @@ final class GatewayTransaction implements Transaction {
     this.gateway = gateway;
     context = new TransactionContext(gateway, isolationLevel);
     locks = new TransactionLocks(gateway, context);
-    rowLocks = new RowLocks(gateway, context);
     reads = new TransactionReads(gateway, context);
     schema = new TransactionSchema(gateway, context, this::isTableWritten, memory);
-    writes =
-        new TransactionWrites(
-            gateway, context, schema, maintainedIndexes, rowLocks, memory, encoder);
+    writes = new TransactionWrites(gateway, context, schema, maintainedIndexes, memory, encoder);
     indexes = new TransactionIndexes(context, schema, writes, maintainedIndexes);
     commit = new TransactionCommit(gateway, context, schema, writes, indexes);
   }
@@ -165,15 +161,30 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public LockedRows lockRows(Snapshot snapshot, List<KeyedRead> keyedReads) {
-    LockedRows rows =
-        writes.lockRows(keyedReads, CompletableFuture.completedFuture(context.getMetadata()));
+  public LockedRows lockRows(
+      Snapshot snapshot,
+      List<KeyedRead> keyedReads,
+      @Nullable Supplier<List<KeyedRead>> neededReads) {
+    LockedRows rows = writes.lockRows(keyedReads, neededReads);
     if (rows.hasChanged()) {
+      if (context.getLockWaits().isReordering()) {
+        throw SqlException.createChangedLockedRow();
+      }
       MetadataSnapshot latest = gateway.getMetadataReader().getLatestMetadata();
       ((GatewaySnapshot) snapshot).advanceTo(latest);
       context.setMetadata(latest);
     }
     return rows;
+  }
+
+  @Override
+  public boolean isRepeatableRead() {
+    return context.isRepeatableRead();
+  }
+
+  @Override
+  public RowLockCollector collectRowLocks(TableDescriptor table, MemoryReservation memory) {
+    return new CollectedRowLocks(context, table, memory);
   }
 
   @Override
@@ -225,11 +236,6 @@ final class GatewayTransaction implements Transaction {
   private void checkReadsBeforeDelete(TableDescriptor table) {
     reads.checkDelete(table.tableId());
     reads.checkAddedColumns(table.tableId());
-  }
-
-  /** Returns this transaction's id, for which other writers of the table then wait. */
-  TransactionId ignoreReservations(long tableId) {
-    return writes.ignoreReservations(tableId);
   }
 
   @Override
@@ -368,21 +374,6 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
-  public boolean awaitAdmission(long tableId, Runnable cancellationCheck) {
-    LockWaits waits = context.getLockWaits();
-    if (permit != null
-        || !waits.canRestart()
-        || waits.isReordering()
-        || waits.hasLockTimeout()
-        || writes.getShardMapVersion() != null) {
-      return false;
-    }
-    permit = gateway.getWriteAdmission(tableId).acquirePermit(waits, cancellationCheck);
-    waits.startAttempt();
-    return permit.isDelayed();
-  }
-
-  @Override
   public void advanceSnapshot(Snapshot snapshot) {
     MetadataSnapshot latest = Futures.await(gateway.readMetadata());
     ((GatewaySnapshot) snapshot).advanceTo(latest);
@@ -432,6 +423,7 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void finishStatement() {
     writes.finishStatement();
+    context.findRowLocks().ifPresent(RowLocks::finishStatement);
     context
         .findParticipants()
         .ifPresent(participants -> participants.getPostponedFailure().reset());
@@ -443,7 +435,9 @@ final class GatewayTransaction implements Transaction {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
     writes.rollBack(savepoint.statementNumber());
-    context.getLockWaits().failAttempt();
+    context
+        .findRowLocks()
+        .ifPresent(rowLocks -> rowLocks.discardWrites(savepoint.statementNumber()));
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
     context.advanceStatementNumber();
     schema.retainSchemaChanges(savepoint.schemaChangeCount());
@@ -452,7 +446,16 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void releaseLocksAfter(Savepoint savepoint) {
+    releaseRowLocksAfter(savepoint);
     locks.retainLocks(((SavedState) savepoint).lockCount());
+  }
+
+  @Override
+  public void releaseRowLocksAfter(Savepoint savepoint) {
+    context
+        .findRowLocks()
+        .ifPresent(
+            rowLocks -> rowLocks.releaseStatements(((SavedState) savepoint).statementNumber()));
   }
 
   @Override
@@ -494,13 +497,11 @@ final class GatewayTransaction implements Transaction {
   public void close() {
     if (!context.isClosed()) {
       context.close();
-      if (permit != null) {
-        permit.release();
-      }
       writes.close();
       try {
         commit.abortUnlessCommitted();
       } finally {
+        context.findRowLocks().ifPresent(RowLocks::close);
         locks.close();
       }
     }

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.cluster.index.IndexProjection;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -101,6 +102,7 @@ final class IndexedTableWriter {
   static List<Integer> listAddressOrdinals(
       TableDescriptor table, List<IndexState> indexes, PredicateBinder binder) {
     return RowAddress.listOrdinals(
+        table,
         Lists.transform(indexes, IndexState::descriptor),
         index -> Ints.asList(new IndexProjection(table, index, binder).listPredicateOrdinals()),
         true);
@@ -120,7 +122,7 @@ final class IndexedTableWriter {
     context.awaitMemory();
     hasDeletes = true;
     int[] shardIndexes = table.computeShardIndexes(addresses, 1);
-    table.deleteRows(addresses.getVector(0), shardIndexes);
+    table.deleteAddressedRows(addresses, shardIndexes);
     if (!indexes.isEmpty()) {
       AddressedRows oldRows =
           new AddressedRows(
@@ -164,7 +166,7 @@ final class IndexedTableWriter {
             || hasDeletes
             || table.hasSentRows()
             || descriptor.distribution() != TableDistribution.SHARDED
-            || locks.containsKeys(KeyHashes.hashKeys(descriptor, keys))
+            || locks.containsKeys(RowKeys.hashKeys(descriptor, keys))
             || new KeyIndex(keys).getDuplicateRow() != KeyIndex.NOT_FOUND
         ? null
         : new KeyedRead(descriptor, descriptor.primaryKey(), keys);
@@ -194,7 +196,7 @@ final class IndexedTableWriter {
   void checkRows(Batch keys) {
     context.participants().getPostponedFailure().postponeConflicts();
     context.awaitMemory();
-    table.checkRows(keys.getVector(0), table.computeShardIndexes(keys, 1));
+    table.checkRows(keys, table.computeShardIndexes(keys, 1));
   }
 
   /**
@@ -204,7 +206,7 @@ final class IndexedTableWriter {
    */
   List<CommitRequest.TableChange> finish(StatementLocks locks) {
     Batch keys = findInsertedKeys();
-    long[] keyHashes = keys == null ? null : KeyHashes.hashKeys(descriptor, keys);
+    long[] keyHashes = keys == null ? null : RowKeys.hashKeys(descriptor, keys);
     List<ShardWrite> tableWrites = table.takeOrSendWrites();
     context.participants().await(table.getEncodingFuture());
     long[] lockedKeys =

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.gateway;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.Optional;
 import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.lock.NodeLockTable;
 import dev.convoy.cluster.metadata.Heartbeat;
@@ -14,6 +13,7 @@ import dev.convoy.types.SqlException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,10 +44,10 @@ final class MetadataReader {
   private volatile long metadataEra;
 
   /** The greatest version in a result of {@link #describeOldestSnapshot}. */
-@GuardedBy("this")
-private long releasedVersion;
+  @GuardedBy("this")
+  private long releasedVersion;
 
-/** Keeps the horizon at or below a version, until it is closed or its owner is ended. */
+  /** Keeps the horizon at or below a version, until it is closed or its owner is ended. */
   final class Pin implements AutoCloseable {
     private final long version;
     private final SnapshotOwner owner;
@@ -113,7 +113,9 @@ private long releasedVersion;
 
   /** Pins {@code earlier}, unless this node has allowed the horizon to pass it. */
   synchronized Optional<PinnedMetadata> tryPin(MetadataSnapshot earlier, SnapshotOwner owner) {
-    return earlier.version() >= releasedVersion ? Optional.of(pin(earlier, owner)) : Optional.empty();
+    return earlier.version() >= releasedVersion
+        ? Optional.of(pin(earlier, owner))
+        : Optional.empty();
   }
 
   MetadataSnapshot getLatestMetadata() {
@@ -137,7 +139,7 @@ private long releasedVersion;
       }
     }
     releasedVersion = Math.max(releasedVersion, version);
-return oldest == null
+    return oldest == null
         ? Heartbeat.OldestSnapshot.ofVersion(version)
         : new Heartbeat.OldestSnapshot(
             version, true, oldest.getAge().toMillis(), oldest.owner.getProcessId());

@@ -5,7 +5,6 @@ import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.cluster.shard.ShardReply;
-import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
@@ -42,17 +41,6 @@ final class ShardChannel {
       List<ShardCommand> commands, List<LockSet> locks, CompletableFuture<?> cancellation) {
 
     return append(commands, new ShardClient.Options(locks, cancellation));
-  }
-
-  /** See {@link ShardClient#awaitLock}. */
-  CompletableFuture<Boolean> awaitLock(CommandResult.Blocked lock, long timeoutMillis) {
-    return shards.awaitLock(groupId, lock, timeoutMillis);
-  }
-
-  /** Returns whether the next entry would carry the commit of {@code transaction}. */
-  boolean carriesCommit(TransactionId transaction) {
-    return metadataReader.getLatestMetadata().getResolution(groupId).outcomes().stream()
-        .anyMatch(outcome -> outcome.transaction().equals(transaction));
   }
 
   /** See {@link ShardClient#appendChunk}. */

@@ -3,6 +3,8 @@ package dev.convoy.cluster.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.KeyedRead;
+import dev.convoy.cluster.LockedRows;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
@@ -19,10 +21,16 @@ import org.jspecify.annotations.Nullable;
  * found. They tell which of its writes cannot fail. Not thread-safe.
  */
 final class StatementLocks {
-  /** The id of the row with each of the {@link KeyHashes}; null if the key is absent. */
+  /** The id of the row with each of the {@link RowKeys}; null if the key is absent. */
   private final Map<Long, @Nullable Long> rowIdsByKey = new HashMap<>();
 
   private final Map<Long, Long> keysByRowId = new HashMap<>();
+
+  void addReads(List<KeyedRead> reads, LockedRows rows) {
+    for (int index = 0; index < reads.size(); index++) {
+      addRead(reads.get(index), rows.rowsByRead().get(index));
+    }
+  }
 
   /** {@code rows} is the result of {@code read}. They count only if they have their ids. */
   void addRead(KeyedRead read, List<Batch> rows) {
@@ -30,11 +38,11 @@ final class StatementLocks {
     if (rowIdIndex < 0 && rows.stream().anyMatch(batch -> batch.getRowCount() > 0)) {
       return;
     }
-    for (long hash : KeyHashes.hashKeys(read.table(), read.keys())) {
+    for (long hash : RowKeys.hashKeys(read.table(), read.keys())) {
       rowIdsByKey.put(hash, null);
     }
     for (Batch batch : rows) {
-      long[] keyHashes = KeyHashes.hashKeys(read.table(), batch);
+      long[] keyHashes = RowKeys.hashKeys(read.table(), batch);
       for (int row = 0; row < keyHashes.length; row++) {
         if (rowIdsByKey.containsKey(keyHashes[row])) {
           Long rowId = (Long) requireNonNull(batch.getVector(rowIdIndex).getValue(row));

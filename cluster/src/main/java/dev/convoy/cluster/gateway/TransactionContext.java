@@ -101,6 +101,10 @@ final class TransactionContext {
     return lockWaits;
   }
 
+  Optional<RowLocks> findRowLocks() {
+    return findParticipants().map(Participants::getRowLocks);
+  }
+
   int getStatementNumber() {
     return statementNumber;
   }
@@ -129,7 +133,9 @@ final class TransactionContext {
   MetadataReader.Pin pinMetadata() {
     MetadataReader reader = gateway.getMetadataReader();
     MetadataReader.PinnedMetadata pinned =
-        reader.tryPin(getMetadata(), snapshotOwner).orElseGet(() -> reader.readPinned(snapshotOwner));
+        reader
+            .tryPin(getMetadata(), snapshotOwner)
+            .orElseGet(() -> reader.readPinned(snapshotOwner));
     metadata = pinned.metadata();
     return pinned.pin();
   }

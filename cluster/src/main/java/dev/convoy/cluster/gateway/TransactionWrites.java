@@ -1,11 +1,14 @@
 package dev.convoy.cluster.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.LockedRows;
 import dev.convoy.cluster.index.IndexProjection;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.CatalogContents;
@@ -15,7 +18,6 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.evaluation.ExpressionFailures;
-import dev.convoy.storage.TransactionId;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.KeyIndex;
 import dev.convoy.types.vector.Vector;
@@ -30,9 +32,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one transaction inserts and deletes. */
@@ -41,7 +45,7 @@ final class TransactionWrites {
   private final TransactionContext context;
   private final TransactionSchema schema;
   private final MaintainedIndexes maintainedIndexes;
-  private final RowLocks rowLocks;
+
   private final WriteMemory.Account memory;
   private final Executor encoder;
 
@@ -57,7 +61,6 @@ final class TransactionWrites {
   /** Null until the transaction writes. */
   private volatile @Nullable WriteBuffer buffer;
 
-  private final Set<Long> reservedTableIds = new HashSet<>();
   private volatile @Nullable Long shardMapVersion;
 
   /** The number of shards that hold each row of a written replicated table, by table id. */
@@ -74,10 +77,9 @@ final class TransactionWrites {
       TransactionContext context,
       TransactionSchema schema,
       MaintainedIndexes maintainedIndexes,
-      RowLocks rowLocks,
       WriteMemory.Account memory,
       Executor encoder) {
-    this.rowLocks = rowLocks;
+
     this.gateway = gateway;
     this.context = context;
     this.schema = schema;
@@ -89,7 +91,10 @@ final class TransactionWrites {
   void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
       if (!table.primaryKey().isEmpty() && !isBufferEmpty()) {
-        flushIfBuffered(KeyHashes.hashRows(table, rows));
+        flushIfBuffered(RowKeys.hashRows(table, rows));
+      }
+      if (!table.primaryKey().isEmpty()) {
+        context.getParticipants().getRowLocks().recordWrites(() -> RowKeys.hashRows(table, rows));
       }
       getWriter(table).insertRows(rows, table.shardKey());
     }
@@ -125,22 +130,11 @@ final class TransactionWrites {
   /** See {@link IndexedTableWriter#replaceRows}. */
   void replaceRows(TableDescriptor table, Batch keys, @Nullable Batch newRows) {
     if (keys.getRowCount() > 0) {
-      awaitReservations(table, keys.getVector(1));
+      context
+          .getParticipants()
+          .getRowLocks()
+          .recordWrites(() -> RowKeys.hashAddresses(table, keys));
       getWriter(table).replaceRows(keys, newRows);
-    }
-  }
-
-  private void awaitReservations(TableDescriptor table, @Nullable Vector shardKeys) {
-    if (!reservedTableIds.contains(table.tableId())
-        && !gateway
-            .getReservations()
-            .awaitRelease(
-                context.getCommittedSchema(),
-                table.tableId(),
-                shardKeys,
-                context.getParticipants())) {
-      // The holder waits for this transaction, so each further wait would be a deadlock too.
-      reservedTableIds.add(table.tableId());
     }
   }
 
@@ -169,7 +163,7 @@ final class TransactionWrites {
       return OptionalLong.empty();
     }
     prepareScan();
-    awaitReservations(table, null);
+
     Runnable beforeWrite =
         () -> {
           checkReads.run();
@@ -181,12 +175,6 @@ final class TransactionWrites {
             .deleteRows(table, ordinal, indexes);
     deletes.forEach(this::recordChange);
     return OptionalLong.of(deletes.isEmpty() ? 0 : deletes.getFirst().deletedRowCount());
-  }
-
-  /** Returns this transaction's id, for which other writers of the table then wait. */
-  TransactionId ignoreReservations(long tableId) {
-    reservedTableIds.add(tableId);
-    return context.getParticipants().getTransaction();
   }
 
   void recordChange(CommitRequest.TableChange change) {
@@ -268,7 +256,7 @@ final class TransactionWrites {
         || new KeyIndex(upsert.selectKeys()).getDuplicateRow() != KeyIndex.NOT_FOUND) {
       return false;
     }
-    long[] keyHashes = KeyHashes.hashRows(table, upsert.input());
+    long[] keyHashes = RowKeys.hashRows(table, upsert.input());
     flushIfBuffered(keyHashes);
     getBuffer().addUpsert(new WriteBuffer.Upsert(context.getStatementNumber(), keyHashes, upsert));
     recordTableName(table.tableId());
@@ -383,26 +371,49 @@ final class TransactionWrites {
             .filter(Objects::nonNull)
             .toList();
     if (!reads.isEmpty()) {
-      var _ = lockRows(reads, CompletableFuture.completedFuture(context.getMetadata()));
+      // The prepares check these keys, so the snapshot need not be confirmed first.
+      statementLocks.addReads(
+          reads, lockUntilEnd(context.getStatementNumber(), reads, context.getStatementNumber()));
     }
   }
 
-  /** See {@link RowLocks#lockRows}. The current statement may buffer its writes to these keys. */
-  LockedRows lockRows(List<KeyedRead> reads, CompletableFuture<MetadataSnapshot> snapshot) {
+  /** See {@link RowLocks#lockRows}. The rows include the writes before {@code readingStatement}. */
+  LockedRows lockUntilEnd(int statementNumber, List<KeyedRead> reads, int readingStatement) {
+    getBuffer().startLookups();
+    MetadataSnapshot metadata = context.getMetadata();
+    return context
+        .getParticipants()
+        .getRowLocks()
+        .lockRows(statementNumber, metadata, reads, createTokenFactory(readingStatement));
+  }
+
+  /**
+   * See {@link Transaction#lockRows}. The current statement may buffer its writes to these keys.
+   */
+  LockedRows lockRows(List<KeyedRead> reads, @Nullable Supplier<List<KeyedRead>> neededReads) {
     reads.forEach(read -> prepareLookup(read.table(), read.keys()));
-    Participants participants = context.getParticipants();
+    AtomicReference<List<KeyedRead>> lockedReads = new AtomicReference<>(reads);
     int statementNumber = context.getStatementNumber();
     LockedRows rows =
-        rowLocks.lockRows(
-            statementNumber,
-            reads,
-            snapshot,
-            (metadata, groupId) ->
-                participants.createReadToken(metadata, groupId, statementNumber));
-    for (int index = 0; index < reads.size(); index++) {
-      statementLocks.addRead(reads.get(index), rows.rowsByRead().get(index));
-    }
+        context
+            .getParticipants()
+            .getRowLocks()
+            .lockStatementRows(
+                statementNumber,
+                context.getMetadata(),
+                reads,
+                CompletableFuture.completedFuture(context.getMetadata()),
+                createTokenFactory(statementNumber),
+                neededReads == null
+                    ? null
+                    : () -> lockedReads.updateAndGet(_ -> neededReads.get()));
+    statementLocks.addReads(requireNonNull(lockedReads.get()), rows);
     return rows;
+  }
+
+  private RowLocks.TokenFactory createTokenFactory(int readingStatement) {
+    Participants participants = context.getParticipants();
+    return (metadata, groupId) -> participants.createReadToken(metadata, groupId, readingStatement);
   }
 
   /** Waits until all writes are prepared. */
@@ -444,7 +455,7 @@ final class TransactionWrites {
   private void evaluateUpserts() {
     List<WriteBuffer.Upsert> upserts = findBuffer().map(WriteBuffer::takeUpserts).orElse(List.of());
     if (!upserts.isEmpty()) {
-      new UpsertEvaluator(gateway, context, this, rowLocks).evaluateUpserts(upserts);
+      new UpsertEvaluator(gateway, context, this).evaluateUpserts(upserts);
     }
   }
 
@@ -457,15 +468,10 @@ final class TransactionWrites {
   /** Call before the current statement reads the rows of {@code table} with {@code keys}. */
   void prepareLookup(TableDescriptor table, Batch keys) {
     if (!isBufferEmpty()) {
-      flushIfBuffered(KeyHashes.hashKeys(table, keys));
-      startLookups();
+      flushIfBuffered(RowKeys.hashKeys(table, keys));
+      getBuffer().startLookups();
     }
     context.advanceOpenSnapshot();
-  }
-
-  /** See {@link WriteBuffer#startLookups}. */
-  void startLookups() {
-    getBuffer().startLookups();
   }
 
   /**

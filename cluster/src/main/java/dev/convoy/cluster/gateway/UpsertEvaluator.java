@@ -9,11 +9,9 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Locks and reads the rows of deferred upserts, and replaces those by ordinary writes. */
-record UpsertEvaluator(
-    Gateway gateway, TransactionContext context, TransactionWrites writes, RowLocks rowLocks) {
+record UpsertEvaluator(Gateway gateway, TransactionContext context, TransactionWrites writes) {
   /**
    * Locks the keys of all {@code upserts} in one round. A failure aborts the transaction, unless
    * the restart of the current statement discards all of them. The metadata of the context may
@@ -100,15 +98,11 @@ record UpsertEvaluator(
   }
 
   private LockedRows lockRows(int statementNumber, List<UpsertRead> reads, int readingStatement) {
-    writes.startLookups();
+
     try {
       // No client has seen these rows, and the prepares check them, so any snapshot will do.
-      return rowLocks.lockRows(
-          statementNumber,
-          reads.stream().map(UpsertRead::getRead).toList(),
-          CompletableFuture.completedFuture(context.getMetadata()),
-          (metadata, groupId) ->
-              context.getParticipants().createReadToken(metadata, groupId, readingStatement));
+      return writes.lockUntilEnd(
+          statementNumber, reads.stream().map(UpsertRead::getRead).toList(), readingStatement);
     } catch (SqlException failure) {
       throw failure.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED
           ? new TooLargeException(failure)

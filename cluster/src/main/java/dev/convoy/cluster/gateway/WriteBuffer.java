@@ -2,6 +2,7 @@ package dev.convoy.cluster.gateway;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.DeferredUpsert;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.runtime.Limits;
 import dev.convoy.types.SqlException;
@@ -58,7 +59,7 @@ final class WriteBuffer {
   sealed interface Entry {
     int statementNumber();
 
-    /** Returns the {@link KeyHashes} of the table rows. */
+    /** Returns the {@link RowKeys} of the table rows. */
     long[] keyHashes();
 
     long estimateBytes();
@@ -98,7 +99,7 @@ final class WriteBuffer {
   @GuardedBy("this")
   private final List<Entry> entries = new ArrayList<>();
 
-  /** The {@link KeyHashes} of all entries. */
+  /** The {@link RowKeys} of all entries. */
   @GuardedBy("this")
   private final Set<Long> keyHashes = new HashSet<>();
 
@@ -135,7 +136,7 @@ final class WriteBuffer {
   /**
    * Adds writes whose table rows the transaction has locked.
    *
-   * @param hashes the {@link KeyHashes} of these rows
+   * @param hashes the {@link RowKeys} of these rows
    * @param metadata the statement's snapshot, which the caller has pinned
    */
   void addWrites(

@@ -1,11 +1,9 @@
 package dev.convoy.cluster.shard;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.ScanRequest;
-import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -13,11 +11,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.Tag;
-import dev.convoy.types.io.BatchCodec;
-import dev.convoy.types.io.ByteReader;
-import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.Interned;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
@@ -88,7 +82,7 @@ public final class KeyLookupService {
             lookup.token(),
             lookup.table(),
             Ints.toArray(lookup.ordinals()),
-            encodeBatch(lookup.keys()));
+            RowCodec.encodeBatch(lookup.keys()));
     if (request.keys().length > ShardClient.MAX_CONTROL_BYTES) {
       return CompletableFuture.failedFuture(
           createLimitFailure(ShardClient.MAX_CONTROL_BYTES + " bytes of keys"));
@@ -103,7 +97,9 @@ public final class KeyLookupService {
                 () ->
                     BatchSource.of(
                         reply.batches().stream()
-                            .map(bytes -> decodeBatch(bytes, lookup.table(), lookup.ordinals()))
+                            .map(
+                                bytes ->
+                                    RowCodec.decodeBatch(bytes, lookup.table(), lookup.ordinals()))
                             .toList()));
   }
 
@@ -114,7 +110,7 @@ public final class KeyLookupService {
             request.token(),
             table,
             Ints.asList(request.ordinals()),
-            decodeBatch(request.keys(), table, table.primaryKey()));
+            RowCodec.decodeBatch(request.keys(), table, table.primaryKey()));
     long startNanos = System.nanoTime();
     Runnable timeoutCheck =
         () -> {
@@ -134,7 +130,7 @@ public final class KeyLookupService {
         if (byteCount > MAX_REPLY_BYTES) {
           throw createLimitFailure(MAX_REPLY_BYTES + " bytes of rows");
         }
-        batches.add(encodeBatch(batch.copy()));
+        batches.add(RowCodec.encodeBatch(batch.copy()));
       }
     }
     return new Reply(batches);
@@ -150,44 +146,5 @@ public final class KeyLookupService {
     return reader.scan(
         ScanRequest.createKeyLookup(lookup.table(), lookup.ordinals(), lookup.keys()),
         new YieldingTask(cancellationCheck));
-  }
-
-  private static byte[] encodeBatch(Batch batch) {
-    ByteWriter output = new ByteWriter();
-    BatchCodec.write(batch, output);
-    return output.toByteArray();
-  }
-
-  private static Batch decodeBatch(byte[] bytes, TableDescriptor table, List<Integer> ordinals) {
-    return BatchCodec.read(
-        new ByteReader(bytes),
-        Lists.transform(
-            ordinals,
-            ordinal ->
-                ordinal == TableDescriptor.ROW_ID_ORDINAL
-                    ? SqlType.BIGINT
-                    : table.columns().get(ordinal).type()));
-  }
-
-  /** A segment without a position index is scanned, and virtual threads are not preempted. */
-  private static final class YieldingTask implements ScanTask {
-    private static final long SLICE_NANOS = 2_000_000;
-
-    private final Runnable cancellationCheck;
-    private long sliceStartNanos = System.nanoTime();
-
-    YieldingTask(Runnable cancellationCheck) {
-      this.cancellationCheck = cancellationCheck;
-    }
-
-    @Override
-    @SuppressWarnings("ThreadPriorityCheck")
-    public void checkpoint() {
-      cancellationCheck.run();
-      if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
-        Thread.yield();
-        sliceStartNanos = System.nanoTime();
-      }
-    }
   }
 }

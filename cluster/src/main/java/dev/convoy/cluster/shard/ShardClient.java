@@ -3,11 +3,11 @@ package dev.convoy.cluster.shard;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TableInventory;
 import dev.convoy.storage.statistics.SummaryScope;
 import dev.convoy.storage.statistics.TableSummary;
+import dev.convoy.transport.Endpoint;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,8 @@ public final class ShardClient {
     this.leaders = leaders;
     leaders.relayEndpoints(
         ShardProtocol.APPEND,
-        ShardProtocol.AWAIT_LOCK,
+        RowLockProtocol.CALL,
+        RowLockProtocol.BULK_CALL,
         ShardProtocol.RESERVE,
         ShardProtocol.BULK_APPEND,
         ShardProtocol.MEASURE,
@@ -109,19 +111,24 @@ public final class ShardClient {
         .thenApply(reply -> requireApplied(groupId, reply));
   }
 
-  /**
-   * Completes once {@code lock} is released, or else after the timeout, with whether it is still
-   * held.
-   */
-  public CompletableFuture<Boolean> awaitLock(
-      int groupId, CommandResult.Blocked lock, long timeoutMillis) {
-    ShardProtocol.LockWait request = new ShardProtocol.LockWait(groupId, lock, timeoutMillis);
+  /** With {@code isLarge}, the request and its reply travel on the bulk connections. */
+  public CompletableFuture<RowLockProtocol.Reply> callRowLocks(
+      int groupId, RowLockProtocol.Request request, boolean isLarge, BooleanSupplier isAbandoned) {
+    RowLockProtocol.Part part = new RowLockProtocol.Part(groupId, RecordCodec.encode(request));
+    Endpoint<RowLockProtocol.Part, RowLockProtocol.Part> endpoint =
+        isLarge || part.body().length > MAX_CONTROL_BYTES
+            ? RowLockProtocol.BULK_CALL
+            : RowLockProtocol.CALL;
     return leaders
         .callQueued(
             groupId,
             TIMEOUT,
-            attempt -> attempt.send(ShardProtocol.AWAIT_LOCK, request, REPLY_TIMEOUT))
-        .thenApply(ShardProtocol.LockState::isHeld);
+            attempt ->
+                isAbandoned.getAsBoolean()
+                    ? CompletableFuture.<RowLockProtocol.Part>failedFuture(
+                        createCancellationFailure())
+                    : attempt.send(endpoint, part, REPLY_TIMEOUT))
+        .thenApply(reply -> RecordCodec.decode(reply.body(), RowLockProtocol.Reply.class));
   }
 
   private static ShardReply.Applied requireApplied(int groupId, ShardReply reply) {

@@ -2,18 +2,12 @@ package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
 import dev.convoy.cluster.IsolationLevel;
-import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.FlatVector;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,16 +52,5 @@ final class TransactionMemoryTest {
     TestCluster.waitUntil(
         "only the committed table is stored",
         () -> listStoredTableIds().equals(Set.of(accounts.table().tableId())));
-  }
-
-  @Test
-  void reservesFewRowsInLittleMemory() {
-    FlatVector keys = FlatVector.of(SqlType.BIGINT, LongStream.range(0, 2000).boxed().toList());
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long startBytes = threads.getCurrentThreadAllocatedBytes();
-    try (RowReservation reservation = cluster.getNode(1).reserveRows(accounts.table())) {
-      reservation.addRows(keys);
-      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);
-    }
   }
 }

@@ -23,6 +23,7 @@ import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.RemotePlanning;
 import dev.convoy.server.statement.RepositoryRequests;
 import dev.convoy.server.statement.ResultColumns;
+import dev.convoy.server.statement.RetryLocks;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.SchemaWriter;
 import dev.convoy.server.statement.SelectRunner;
@@ -126,13 +127,14 @@ final class DataStatementRunner {
     }
     createdIndex = null;
     StatementResult result;
-    try (RetryReservation reservation = new RetryReservation()) {
+    try {
       result =
           retrier.runWrite(
               statement,
               trace,
               successor,
-              context -> runAttempt(parsed, parameters, context, reservation, resultCheck));
+              context -> runChange(parsed, parameters, context, resultCheck),
+              context -> lockRowsForRetry(statement, parameters, context));
     } catch (SqlException failure) {
       throw trace.hidesKeyValues() ? ErrorRedaction.removeKeyValues(failure) : failure;
     }
@@ -186,19 +188,11 @@ final class DataStatementRunner {
                 activity.isWarmUp());
   }
 
-  private StatementResult runAttempt(
-      ParsedStatement parsed,
-      List<Constant> parameters,
-      StatementContext context,
-      RetryReservation reservation,
-      Consumer<ResultColumns> resultCheck) {
-    if (!reservation.isNeeded(context.trace().getRowCount())) {
-      return runChange(parsed, parameters, context, resultCheck);
-    }
-    reservation.reserveRows((Statement.Bindable) parsed.statement(), parameters, context);
-    StatementContext laterContext = contexts.openContext(context.trace());
-    try (var _ = laterContext.snapshot()) {
-      return runChange(parsed, parameters, laterContext, resultCheck);
+  private static void lockRowsForRetry(
+      Statement.Bindable statement, List<Constant> parameters, StatementContext context) {
+    if (context.bindStatement(statement, parameters) instanceof BoundStatement.Write write
+        && write.deletesRows()) {
+      new RetryLocks(context).lockRows(write);
     }
   }
 

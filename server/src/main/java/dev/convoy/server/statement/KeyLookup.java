@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import dev.convoy.cluster.KeyedRead;
+import dev.convoy.cluster.LockedRows;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.optimizer.binder.BoundQuery;
@@ -26,13 +27,14 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Values;
 import dev.convoy.runtime.QueryResources;
-import dev.convoy.server.activity.Phase;
 import dev.convoy.server.local.LocalEnvironment;
 import dev.convoy.server.local.LocalPlan;
 import dev.convoy.server.local.LocalResult;
 import dev.convoy.server.local.ResidentRows;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -44,24 +46,36 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows by primary key for a local plan. One query reads the shards whose direct lookup fails.
+ * Reads rows by primary key for a local plan, and locks those of {@code writtenTable}. One query
+ * reads the shards whose direct lookup fails.
  */
-record KeyLookup(StatementContext context) implements LocalEnvironment {
+record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTable)
+    implements LocalEnvironment {
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
-  private static final int MIN_BATCH_KEY_COUNT = 8;
+  KeyLookup(StatementContext context) {
+    this(context, null);
+  }
 
   /** See {@link LocalPlan#tryRun}. */
   @Nullable LocalWrite tryRunPlan(LocalPlan plan, List<FlatVector> parameters) {
     QueryResources resources = context.node().resources().openQuery(0);
     LocalResult result = null;
     try (SessionSequences.Attempt attempt = context.sequences().startAttempt()) {
-      result = plan.tryRun(this, parameters, resources.createReservation());
+      try {
+        result = plan.tryRun(this, parameters, resources.createReservation());
+      } catch (SqlException failure) {
+        if (failure.getConflictReason() == ConflictReason.LOCKED_ROW_CHANGED) {
+          attempt.returnValues();
+        }
+        throw failure;
+      }
       if (result == null) {
         attempt.returnValues();
       }
@@ -73,23 +87,38 @@ record KeyLookup(StatementContext context) implements LocalEnvironment {
     return result == null ? null : new LocalWrite(result, resources);
   }
 
+  /** Only the scan of a write's target has the row id. */
   @Override
-  public void prepareFirstLookup(TableDescriptor table, int keyCount) {
-    long startNanos = System.nanoTime();
-    if (keyCount >= MIN_BATCH_KEY_COUNT
-        && context
-            .transaction()
-            .awaitAdmission(table.tableId(), context.session().getCanceller()::checkCancellation)) {
-      long waitNanos = System.nanoTime() - startNanos;
-      context.trace().addNanos(Phase.LOCK_WAIT, waitNanos);
-      context.trace().addTableWaitNanos(waitNanos);
-      advanceSnapshot();
-    }
+  public boolean locksRows(Scan scan) {
+    return writtenTable != null
+        && writtenTable.tableId() == scan.table().tableId()
+        && scan.ordinals().contains(TableDescriptor.ROW_ID_ORDINAL)
+        && !context.transaction().isRepeatableRead();
   }
 
-  void advanceSnapshot() {
-    context.transaction().advanceSnapshot(context.snapshot());
-    context.trace().setSnapshotVersion(context.snapshot().getVersion());
+  @Override
+  public @Nullable LockedRows lockRows(
+      Scan scan, Batch keys, @Nullable Supplier<Batch> neededKeys) {
+    Function<Batch, List<KeyedRead>> toReads =
+        batch -> List.of(new KeyedRead(scan.table(), scan.ordinals(), batch));
+    context.session().getCanceller().watchWrites(context.transaction());
+    context.session().getCanceller().checkCancellation();
+    try {
+      LockedRows rows =
+          context
+              .transaction()
+              .lockRows(
+                  context.snapshot(),
+                  toReads.apply(keys),
+                  neededKeys == null ? null : () -> toReads.apply(neededKeys.get()));
+      context.trace().setSnapshotVersion(context.snapshot().getVersion());
+      return rows;
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw failure;
+      }
+      return null;
+    }
   }
 
   @Override

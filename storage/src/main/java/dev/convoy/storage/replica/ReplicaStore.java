@@ -18,11 +18,14 @@ import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.write.PendingWrites;
 import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.ClusterVersion;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard replica. Thread-safe. Scans never wait for commands, and commands wait for compaction
@@ -196,6 +200,20 @@ public final class ReplicaStore implements AutoCloseable {
         && holder.stampsByWriteNumber.values().stream()
             .anyMatch(
                 stamp -> stamp.getStatementNumber() == lock.statementNumber() && stamp.isPending());
+  }
+
+  /** See {@link PendingWrites#scanRows}. */
+  public BatchSource scanPendingRows(
+      PendingWrites writes, @Nullable Batch keys, boolean selectsDeletes) {
+    return writes.scanRows(state, keys, selectsDeletes);
+  }
+
+  /** See {@link PendingWrites#findWriter}. */
+  public Optional<CommandResult.Blocked> findPendingWriter(
+      PendingWrites writes, long rowId, TransactionId reader) {
+    synchronized (commandLock) {
+      return isClosed ? Optional.empty() : writes.findWriter(state, rowId, reader);
+    }
   }
 
   public List<TransactionId> getPendingTransactions() {

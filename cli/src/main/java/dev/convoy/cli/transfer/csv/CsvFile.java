@@ -1,6 +1,5 @@
 package dev.convoy.cli.transfer.csv;
 
-import dev.convoy.simulation.history.Row;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cli.transfer.client.ProgressBar;
