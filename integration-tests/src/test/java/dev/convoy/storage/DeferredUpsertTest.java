@@ -368,13 +368,14 @@ final class DeferredUpsertTest {
 
   @Test
   void keepsStoredValuesThatExceedOneRead() throws SQLException {
-    client.execute("UPDATE parcels SET note = repeat(md5(id::text), 200000) WHERE id >= 5");
+    client.execute(
+        "UPDATE parcels SET note = repeat(md5(id::text), CASE id WHEN 5 THEN 800000 ELSE 100000 END) WHERE id >= 5");
     client.execute("BEGIN; " + UPSERT + "; COMMIT");
 
     assertThat(
             other.queryValue(
                 "SELECT count(*), sum(length(note)) FROM parcels WHERE status = 'new'"))
-        .isEqualTo("10|38400000");
+        .isEqualTo("10|41600000");
   }
 
   /**

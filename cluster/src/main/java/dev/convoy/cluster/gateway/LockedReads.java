@@ -28,6 +28,9 @@ import java.util.TreeMap;
 final class LockedReads {
   private static final long MAX_BYTES = 24 << 20;
 
+  /** The limit for a single key, whose read cannot be divided: that of a restored row. */
+  private static final long MAX_ROW_BYTES = 256 << 20;
+
   /** All shards may send this much at once. The others are asked one at a time. */
   private static final long MAX_PARALLEL_BYTES = 256 << 10;
 
@@ -35,6 +38,7 @@ final class LockedReads {
   private static final int MAX_SMALL_KEY_COUNT = 256;
 
   private final List<KeyedRead> reads;
+  private final long maxBytes;
   private final RowLocks.TokenFactory tokens;
   private final Map<Integer, Target> targets = new TreeMap<>();
 
@@ -44,7 +48,16 @@ final class LockedReads {
   /** The groups that have been asked for all bytes that were left. */
   private final Set<Integer> enlargedGroupIds = new HashSet<>();
 
-  LockedReads(List<KeyedRead> reads, MetadataSnapshot metadata, RowLocks.TokenFactory tokens) {
+  /** With {@code isRowRequired}, the caller has no other way to read a large row. */
+  LockedReads(
+      List<KeyedRead> reads,
+      MetadataSnapshot metadata,
+      RowLocks.TokenFactory tokens,
+      boolean isRowRequired) {
+    maxBytes =
+        isRowRequired && reads.size() == 1 && reads.getFirst().keys().getRowCount() == 1
+            ? MAX_ROW_BYTES
+            : MAX_BYTES;
     this.reads = reads;
     this.tokens = tokens;
     ShardMap shardMap = metadata.shardMap();
@@ -107,7 +120,7 @@ final class LockedReads {
   boolean requestMissingRows(
       RowLockRequest request, Map<Integer, Grant> grants, MetadataSnapshot snapshot) {
     boolean isFinal = true;
-    long remainingBytes = MAX_BYTES;
+    long remainingBytes = maxBytes;
     Integer omittedGroupId = null;
     for (Map.Entry<Integer, Grant> entry : grants.entrySet()) {
       int groupId = entry.getKey();
@@ -151,7 +164,7 @@ final class LockedReads {
       if (rows == null) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the locked rows of \"%s\" exceed %d MiB".formatted(getTableName(), MAX_BYTES >> 20));
+            "the locked rows of \"%s\" exceed %d MiB".formatted(getTableName(), maxBytes >> 20));
       }
       hasChanged |= entry.getValue().hasChanged();
       for (int i = 0; i < rows.size(); i++) {

@@ -130,7 +130,7 @@ final class RowLocks {
     long rank = client.createRank();
     RowLockRequest replaced = null;
     while (true) {
-      LockedReads plan = new LockedReads(reads, metadata, tokens);
+      LockedReads plan = new LockedReads(reads, metadata, tokens, !isForStatement);
       RowLockRequest request = startRequest(statementNumber, rank, plan.getTargets());
       if (replaced != null) {
         releaseRequest(replaced);

@@ -21,6 +21,7 @@ record UpsertEvaluator(Gateway gateway, TransactionContext context, TransactionW
     LockWaits waits = context.getLockWaits();
     boolean hasStatementEnded = upserts.getFirst().statementNumber() < waits.getRestartStatement();
     boolean isReordering = waits.isReordering();
+    long version = context.getMetadata().version();
     // A statement that has ended cannot run again in another order, so it must wait for its rows.
     waits.setReordering(isReordering && !hasStatementEnded);
     try (var _ = context.pinMetadata()) {
@@ -42,6 +43,10 @@ record UpsertEvaluator(Gateway gateway, TransactionContext context, TransactionW
       throw failure;
     } finally {
       waits.setReordering(isReordering);
+    }
+    if (isReordering && context.getMetadata().version() != version) {
+      // Statements that run out of order must all read one snapshot.
+      throw SqlException.createChangedLockedRow();
     }
   }
 

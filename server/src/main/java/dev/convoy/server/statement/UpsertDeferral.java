@@ -56,7 +56,7 @@ record UpsertDeferral(
         QueryResources resources = context.node().resources().openQuery(0)) {
       LocalResult result =
           plan.tryRun(new KeyLookup(context), parameters, resources.createReservation());
-      Batch rows = result == null ? null : concatenateBatches(result.listBatches());
+      Batch rows = result == null ? null : concatenateBatches(result.batches());
       if (rows == null || !tryDeferRows(rows)) {
         attempt.returnValues();
         return null;
