@@ -35,6 +35,20 @@ public interface Transaction extends AutoCloseable {
   Snapshot acquireSnapshot();
 
   /**
+   * As {@link #acquireSnapshot}, for a write that can run again. Under READ COMMITTED it may return
+   * the last snapshot that this node knows, while the latest one is on its way. {@link #lockRows}
+   * and the end of the statement's writes confirm it. Call {@link #confirmSnapshot} before any other
+   * read or side effect, and before an error is reported.
+   */
+  Snapshot acquireTentativeSnapshot();
+
+  /**
+   * Advances a tentative snapshot to the version at which its statement has started. Throws 40001
+   * if that has another schema or shard map. Does nothing for any other snapshot.
+   */
+  void confirmSnapshot();
+
+  /**
    * Locks the keys of {@code reads}, also absent ones, and returns their current rows, with the
    * writes of the earlier statements. A key that the statement does not write is released when it
    * ends. If a row has changed since the statement's {@code snapshot}, this {@linkplain

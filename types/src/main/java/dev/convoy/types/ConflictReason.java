@@ -15,5 +15,7 @@ public enum ConflictReason {
   /** The epoch has ended, or the fixed snapshot has an old definition of a locked relation. */
   TRANSACTION_INVALID,
   /** A row changed before the statement locked it. It keeps the lock for its next attempt. */
-  LOCKED_ROW_CHANGED
+  LOCKED_ROW_CHANGED,
+/** The statement was bound in a tentative snapshot that lacked a schema change. */
+OUTDATED_SCHEMA
 }

@@ -216,7 +216,8 @@ public final class Gateway {
 
   long commit(CommitRequest request) {
     long version = committer.commit(request);
-    commitCount.increment();
+    if (!request.schemaChanges().isEmpty()) { metadataReader.observeSchemaChange(version); }
+commitCount.increment();
     return version;
   }
 

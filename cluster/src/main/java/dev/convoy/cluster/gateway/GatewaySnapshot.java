@@ -33,6 +33,7 @@ final class GatewaySnapshot implements Snapshot {
   private volatile MetadataSnapshot metadata;
   private volatile long privateVersion;
   private volatile boolean isOpen = true;
+private volatile boolean isTentative;
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
@@ -169,6 +170,9 @@ final class GatewaySnapshot implements Snapshot {
   }
 
   private GroupReadToken createReadToken(int groupId) {
+    if (isTentative) {
+      throw new SqlException(SqlState.INTERNAL_ERROR, "shard " + groupId + " is read in a tentative snapshot");
+    }
     return new GroupReadToken(
         groupId,
         ownWrites == null
@@ -200,6 +204,16 @@ final class GatewaySnapshot implements Snapshot {
   @Override
   public CatalogContents getContents() {
     return catalog.schema();
+  }
+
+  void markTentative() {
+    isTentative = true;
+  }
+
+  /** As {@link #advanceTo}, for a tentative snapshot. */
+  void confirmAt(MetadataSnapshot latest) {
+    advanceTo(latest);
+    isTentative = false;
   }
 
   boolean isOpen() {

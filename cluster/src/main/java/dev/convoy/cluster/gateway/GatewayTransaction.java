@@ -92,11 +92,22 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public Snapshot acquireSnapshot() {
+    return openSnapshot(context.getLockWaits().isReordering() ? this::startStatementInLastSnapshot : context::startStatement);
+  }
+
+  @Override
+  public Snapshot acquireTentativeSnapshot() {
+    return openSnapshot(context::startTentativeStatement);
+  }
+
+  @Override
+  public void confirmSnapshot() {
+    context.confirmSnapshot();
+  }
+
+  private Snapshot openSnapshot(Supplier<MetadataReader.PinnedMetadata> statementStarter) {
     writes.finishStatement();
-    MetadataReader.PinnedMetadata pinned =
-        context.getLockWaits().isReordering()
-            ? startStatementInLastSnapshot()
-            : context.startStatement();
+    MetadataReader.PinnedMetadata pinned = statementStarter.get();
     try {
       schema.startStatement();
       if (!context.isRepeatableRead()) {
@@ -107,7 +118,8 @@ final class GatewayTransaction implements Transaction {
               gateway,
               pinned,
               context.findParticipants().map(this::describeOwnWrites).orElse(null));
-      context.setSnapshot(snapshot);
+      if (context.isSnapshotTentative()) { snapshot.markTentative(); }
+context.setSnapshot(snapshot);
       return snapshot;
     } catch (SqlException e) {
       pinned.pin().close();
@@ -166,7 +178,8 @@ final class GatewayTransaction implements Transaction {
       List<KeyedRead> keyedReads,
       @Nullable Supplier<List<KeyedRead>> neededReads) {
     LockedRows rows = writes.lockRows(keyedReads, neededReads);
-    if (rows.hasChanged()) {
+context.confirmSnapshot();
+if (rows.hasChanged()) {
       if (context.getLockWaits().isReordering()) {
         throw SqlException.createChangedLockedRow();
       }
@@ -382,6 +395,7 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void setReordering(boolean isReordering) {
+if (isReordering) { context.confirmSnapshot(); }
     context.getLockWaits().setReordering(isReordering);
   }
 
@@ -434,6 +448,7 @@ final class GatewayTransaction implements Transaction {
   public void rollbackToSavepoint(Savepoint target) {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
+context.discardConfirmation();
     writes.rollBack(savepoint.statementNumber());
     context
         .findRowLocks()

@@ -38,7 +38,10 @@ final class MetadataReader {
   /** No read that starts from now on returns a lower version. */
   private final AtomicLong knownVersion = new AtomicLong();
 
-  private volatile MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
+  /** The version of the last schema change of this node; above that of the empty metadata. */
+private final AtomicLong schemaVersion = new AtomicLong(1);
+
+private volatile MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
 
   /** The era of the metadata group in which {@link #metadata} was read. */
   private volatile long metadataEra;
@@ -116,6 +119,16 @@ final class MetadataReader {
     return earlier.version() >= releasedVersion
         ? Optional.of(pin(earlier, owner))
         : Optional.empty();
+  }
+
+  /** Pins the last result of a read, unless this node knows that its schema is out of date. */
+  Optional<PinnedMetadata> tryPinLatest(SnapshotOwner owner) {
+    MetadataSnapshot latest = metadata;
+    return latest.version() >= schemaVersion.get() && metadataEra == client.getEra() ? tryPin(latest, owner) : Optional.empty();
+  }
+
+  void observeSchemaChange(long version) {
+    schemaVersion.accumulateAndGet(version, Math::max);
   }
 
   MetadataSnapshot getLatestMetadata() {

@@ -25,6 +25,9 @@ final class TransactionContext {
   /** The snapshot of the current statement, which may have been closed. */
   private @Nullable GatewaySnapshot snapshot;
 
+  /** Null unless the snapshot of the current statement is tentative. */
+  private volatile @Nullable Confirmation confirmation;
+
   private volatile @Nullable Participants participants;
   private final LockWaits lockWaits = new LockWaits();
   private final SnapshotOwner snapshotOwner = new SnapshotOwner(0);
@@ -41,6 +44,9 @@ final class TransactionContext {
   private int statementNumber = 1;
   private boolean isClosed;
 
+  /** {@code read} began after its statement, which is bound in {@code tentative}. */
+  private record Confirmation(MetadataSnapshot tentative, CompletableFuture<MetadataSnapshot> read) {}
+
   TransactionContext(Gateway gateway, IsolationLevel isolationLevel) {
     this.gateway = gateway;
     this.isolationLevel = isolationLevel;
@@ -52,7 +58,8 @@ final class TransactionContext {
     hadUsedSnapshot = hasUsedSnapshot;
     hasUsedSnapshot = true;
     if (isolationLevel == IsolationLevel.READ_COMMITTED) {
-      return startStatementAtLatestVersion();
+hasReadLatestMetadata = true;
+return startStatementAtLatestVersion();
     }
     MetadataReader reader = gateway.getMetadataReader();
     hasReadLatestMetadata = repeatableMetadata == null;
@@ -60,6 +67,59 @@ final class TransactionContext {
       repeatableMetadata = reader.readPinned(snapshotOwner);
     }
     return startStatementAt(reader.pin(repeatableMetadata.metadata(), snapshotOwner));
+  }
+
+  /** See {@link dev.convoy.cluster.Transaction#acquireTentativeSnapshot}. */
+  MetadataReader.PinnedMetadata startTentativeStatement() {
+    MetadataReader reader = gateway.getMetadataReader();
+    // A logged lock announces a schema change, after which a name may denote another table.
+    MetadataReader.PinnedMetadata pinned =
+        isolationLevel != IsolationLevel.READ_COMMITTED || gateway.getLockClient().getTable().hasLoggedRequests()
+            ? null
+            : reader.tryPinLatest(snapshotOwner).orElse(null);
+    if (pinned == null) {
+      return startStatement();
+    }
+    hadUsedSnapshot = hasUsedSnapshot;
+    hasUsedSnapshot = true;
+    hasReadLatestMetadata = true;
+    confirmation = new Confirmation(pinned.metadata(), reader.read());
+    return startStatementAt(pinned);
+  }
+
+  boolean isSnapshotTentative() {
+    return confirmation != null;
+  }
+
+  /** Returns metadata with all commits that were acknowledged before the current statement began. */
+  CompletableFuture<MetadataSnapshot> getConfirmedMetadata() {
+    Confirmation pending = confirmation;
+    return pending == null ? CompletableFuture.completedFuture(getMetadata()) : pending.read();
+  }
+
+  /** See {@link dev.convoy.cluster.Transaction#confirmSnapshot}. A failure repeats until a rollback. */
+  void confirmSnapshot() {
+    Confirmation pending = confirmation;
+    if (pending == null) {
+      return;
+    }
+    MetadataSnapshot latest = Futures.await(pending.read());
+    if (!latest.catalog().schema().equals(pending.tentative().catalog().schema())
+        || !latest.shardMap().equals(pending.tentative().shardMap())) {
+      throw SqlException.createConflict(ConflictReason.OUTDATED_SCHEMA, "could not serialize access due to a concurrent schema change", null);
+    }
+    confirmation = null;
+    if (latest.version() >= getMetadata().version()) {
+      metadata = latest;
+    }
+    if (snapshot != null) {
+      snapshot.confirmAt(getMetadata());
+    }
+  }
+
+  /** Call when the current statement is rolled back. */
+  void discardConfirmation() {
+    confirmation = null;
   }
 
   /** As {@link #startStatement} under READ COMMITTED, whatever the isolation level. */

@@ -129,7 +129,9 @@ final class TransactionLocks implements TableLocks {
   @Override
   public RelationDescriptor.Sequence lockSequence(
       RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
-    long relationId = sequence.relationId();
+    // No rollback undoes the use of a sequence.
+context.confirmSnapshot();
+long relationId = sequence.relationId();
     if (!context.getCommittedSchema().findRelation(relationId).equals(Optional.of(sequence))) {
       // This transaction has created or changed it.
       return sequence;

@@ -155,7 +155,8 @@ final class TransactionWrites {
   /** See {@link Transaction#tryDeleteRange}. {@code checkReads} runs before each write. */
   OptionalLong tryDeleteRange(
       TableDescriptor table, int ordinal, long minimum, long maximum, Runnable checkReads) {
-    context.requireOpen();
+context.requireOpen();
+context.confirmSnapshot();
     List<IndexState> indexes = schema.getSchema().listIndexes(table.tableId());
     if (hasChanges(table.tableId())
         || writers.containsKey(table.tableId())
@@ -339,7 +340,8 @@ final class TransactionWrites {
 
   /** Waits until each write of the current statement is buffered or prepared. */
   private void finishWriters() {
-    context.requireOpen();
+context.requireOpen();
+context.confirmSnapshot();
     Participants participants = context.findParticipants().orElse(null);
     if (participants == null) {
       return;
@@ -401,9 +403,7 @@ final class TransactionWrites {
             .lockStatementRows(
                 statementNumber,
                 context.getMetadata(),
-                reads,
-                CompletableFuture.completedFuture(context.getMetadata()),
-                createTokenFactory(statementNumber),
+                reads, context.getConfirmedMetadata(), createTokenFactory(statementNumber),
                 neededReads == null
                     ? null
                     : () -> lockedReads.updateAndGet(_ -> neededReads.get()));
@@ -431,6 +431,7 @@ final class TransactionWrites {
 
   /** Call before the current statement reads rows that it does not name by key. */
   void prepareScan() {
+context.confirmSnapshot();
     flushBuffer();
     context.advanceOpenSnapshot();
   }
@@ -453,6 +454,7 @@ final class TransactionWrites {
   }
 
   private void evaluateUpserts() {
+context.confirmSnapshot();
     List<WriteBuffer.Upsert> upserts = findBuffer().map(WriteBuffer::takeUpserts).orElse(List.of());
     if (!upserts.isEmpty()) {
       new UpsertEvaluator(gateway, context, this).evaluateUpserts(upserts);

@@ -113,7 +113,9 @@ public final class NodeLockTable {
         : CompletableFuture.allOf();
   }
 
-  /** Returns the last metadata entry that this copy has. */
+  public boolean hasLoggedRequests() { return !queues.isEmpty(); }
+
+/** Returns the last metadata entry that this copy has. */
   public synchronized long getIndex() {
     return index;
   }

@@ -122,7 +122,7 @@ final class DataStatementRunner {
         && transactions.isImplicitAndUnused()) {
       transactions.checkInBlock("LOCK TABLE");
     }
-    if (!(statement instanceof Statement.Merge || PreparedQuery.isRowWrite(statement))) {
+    if (!PreparedQuery.changesOnlyRows(statement)) {
       transactions.flushDeferredUpserts();
     }
     createdIndex = null;

@@ -103,6 +103,10 @@ public final class PreparedQuery {
     return parsed != null && isRowWrite(parsed.statement());
   }
 
+  static boolean changesOnlyRows(Statement statement) {
+    return statement instanceof Statement.Merge || isRowWrite(statement);
+  }
+
   static boolean isRowWrite(Statement statement) {
     return statement instanceof Statement.Insert
         || statement instanceof Statement.Update

@@ -91,8 +91,7 @@ final class PreparedWrites {
   private @Nullable PreparedWrite findWrite(
       ParsedStatement parsed, List<Constant> parameters, StatementContext context) {
     if (parameters.isEmpty()
-        || !(parsed.statement() instanceof Statement.Merge
-            || PreparedQuery.isRowWrite(parsed.statement()))
+        || !PreparedQuery.changesOnlyRows(parsed.statement())
         || parsed.tokenCount() > MAX_TOKEN_COUNT) {
       return null;
     }

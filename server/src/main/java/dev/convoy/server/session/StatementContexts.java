@@ -33,6 +33,18 @@ record StatementContexts(
     TransactionState transactions) {
   /** Takes the statement's snapshot, which the caller closes. */
   StatementContext openContext(StatementTrace trace) {
+    return openContext(trace, Transaction::acquireSnapshot);
+  }
+
+  /** See {@link Transaction#acquireTentativeSnapshot}. */
+  StatementContext openTentativeContext(StatementTrace trace) {
+    // The role of a session is checked before anything could confirm the snapshot.
+    return transactions.getSettings().findRoleName().isEmpty()
+        ? openContext(trace, Transaction::acquireTentativeSnapshot)
+        : openContext(trace);
+  }
+
+  private StatementContext openContext(StatementTrace trace, Function<Transaction, Snapshot> snapshotSource) {
     int snapshotId = getRetainedSnapshotId();
     if (snapshotId != 0) {
       // Starts the statement in the transaction, from which the authorizer reads the newest roles.
@@ -40,7 +52,7 @@ record StatementContexts(
     }
     Snapshot snapshot =
         snapshotId == 0
-            ? trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot)
+            ? trace.measurePhase(Phase.SNAPSHOT, () -> snapshotSource.apply(transactions.getTransaction()))
             : node.cluster()
                 .getRetainedSnapshots()
                 .acquireSnapshot(snapshotId, activity.getProcessId());

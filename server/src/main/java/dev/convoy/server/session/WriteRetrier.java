@@ -84,8 +84,10 @@ final class WriteRetrier {
     long switchNanos = 0;
     boolean locksRowsFirst = false;
     for (int retryCount = 0; ; retryCount++) {
-      StatementContext context = contexts.openContext(trace);
-
+      StatementContext context =
+          retryCount == 0 && savepoint != null && PreparedQuery.changesOnlyRows(statement)
+              ? contexts.openTentativeContext(trace)
+              : contexts.openContext(trace);
       if (savepoint != null) {
         context.transaction().setRestartPoint(savepoint);
       }
@@ -152,7 +154,7 @@ final class WriteRetrier {
         LockSupport.parkNanos(
             TimeUnit.MICROSECONDS.toNanos(computeBackoffMicroseconds(reason, retryCount)));
       }
-      trace.startRetry(trace.getRetryCount() + 1);
+      trace.startRetry(trace.getRetryCount() + (reason == ConflictReason.OUTDATED_SCHEMA ? 0 : 1));
       activity.getCanceller().checkCancellation();
     }
   }
@@ -167,7 +169,16 @@ final class WriteRetrier {
       StatementContext context,
       Function<StatementContext, StatementResult> write,
       boolean isAutocommit) {
-    StatementResult result = write.apply(context);
+    StatementResult result;
+    try {
+      result = write.apply(context);
+    } catch (SqlException failure) {
+      if (activity.getCanceller().getReason() == null) {
+        // The latest schema may allow the statement, or refuse it for another reason.
+        context.confirmSnapshot();
+      }
+      throw failure;
+    }
     return result.closeOnFailure(() -> finishWrite(context, result, isAutocommit));
   }
 
@@ -183,7 +194,7 @@ final class WriteRetrier {
       SqlException failure, Transaction.Savepoint savepoint) {
     return switch (failure.getConflictReason()) {
       case null -> false;
-      case CONCURRENT_UPDATE, LOCKED_ROW_CHANGED, NODE_LOSS, STATEMENT_DEADLOCK -> false;
+      case CONCURRENT_UPDATE, LOCKED_ROW_CHANGED, NODE_LOSS, OUTDATED_SCHEMA, STATEMENT_DEADLOCK -> false;
       case DEADLOCK -> savepoint.holdsLocks();
       case STALE_READ, TRANSACTION_INVALID -> true;
     };
@@ -215,7 +226,7 @@ final class WriteRetrier {
       int retryCount,
       long rowWaitNanos,
       long switchNanos) {
-    if (failure.getConflictReason() == ConflictReason.LOCKED_ROW_CHANGED) {
+    if (failure.getConflictReason() == ConflictReason.LOCKED_ROW_CHANGED || failure.getConflictReason() == ConflictReason.OUTDATED_SCHEMA) {
       return false;
     }
     if (failure.getConflictReason() == ConflictReason.NODE_LOSS) {

@@ -133,7 +133,8 @@ record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTabl
 
   @Override
   public void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer) {
-    int shardCount = context.snapshot().getShardMap().shardCount();
+context.confirmSnapshot();
+int shardCount = context.snapshot().getShardMap().shardCount();
     List<SqlType> keyTypes = keys.getTypes();
     Map<Integer, Batch> keysByShard =
         new KeyedRead(scan.table(), scan.ordinals(), keys)

@@ -6,13 +6,14 @@ import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 
-/** Flushes the write buffer of a statement's transaction before a query reads stored rows. */
+/** Confirms the snapshot of a query, and flushes the write buffer if the query reads stored rows. */
 final class OwnWriteBarrier {
   private OwnWriteBarrier() {}
 
   /** A cancellation ends the wait. */
   static void awaitWrites(StatementContext context, PhysicalPlan plan) {
-    Snapshot snapshot = context.snapshot();
+    context.confirmSnapshot();
+Snapshot snapshot = context.snapshot();
     if (snapshot.hasOwnWrites() && readsShards(plan.root())) {
       context
           .session()

@@ -290,5 +290,12 @@ public record StatementContext(
     } else {
       transaction.bufferWrites();
     }
+    trace.setSnapshotVersion(snapshot.getVersion());
+  }
+
+  /** See {@link Transaction#confirmSnapshot}. */
+  public void confirmSnapshot() {
+    transaction.confirmSnapshot();
+    trace.setSnapshotVersion(snapshot.getVersion());
   }
 }
