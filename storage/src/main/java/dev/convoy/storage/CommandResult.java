@@ -22,6 +22,13 @@ public sealed interface CommandResult {
   @Tag("Blocked")
   record Blocked(TransactionId holder, int statementNumber) implements CommandResult {}
 
+  /**
+   * The leader has not logged the entry, because {@code holder} has locked {@code key} in its
+   * memory. Applying a command never has this result.
+   */
+  @Tag("Locked")
+  record Locked(TransactionId holder, long key) implements CommandResult {}
+
   /** A committed transaction has deleted or updated a row. The statement needs a new snapshot. */
   @Tag("Conflict")
   record Conflict() implements CommandResult {}

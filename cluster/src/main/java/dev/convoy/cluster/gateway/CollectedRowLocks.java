@@ -98,7 +98,7 @@ final class CollectedRowLocks implements RowLockCollector {
     keysByShard.clear();
     try {
       return locks.lockKeys(
-          context.getStatementNumber(), targets, locks.createStatementPolicy(table.name()), false);
+          context.getStatementNumber(), targets, locks.createStatementPolicy(table.name()), null);
     } catch (SqlException failure) {
       if (failure.getState() != SqlState.OUT_OF_MEMORY) {
         throw failure;

@@ -25,6 +25,9 @@ final class PrepareAttempts {
   /** How long a lock may block the prepare although its leader sees no holder. */
   private static final Duration MAX_REPETITION_TIME = Duration.ofSeconds(60);
 
+  /** A holder that ends sooner may still leave the row unchanged. */
+  private static final Duration LOST_LOCK_DELAY = Duration.ofMillis(100);
+
   private final Gateway gateway;
   private final TransactionId transaction;
   private final LockWaits waits;
@@ -37,7 +40,7 @@ final class PrepareAttempts {
   private final Consumer<ShardReply.Applied> acceptanceListener;
   private long releaseNanos;
   private long backoffMillis;
-  private CommandResult.@Nullable Blocked releasedLock;
+  private @Nullable CommandResult releasedLock;
 
   /**
    * @param isBuffered whether {@code entry} comes from the {@link WriteBuffer}
@@ -139,9 +142,9 @@ final class PrepareAttempts {
       case CommandResult.Accepted _ -> request.succeed(() -> acceptanceListener.accept(entry));
       case CommandResult.Failed failed -> reportRejection(failed.toException());
       case CommandResult.Conflict _ -> throw SqlException.createConcurrentUpdate(null);
-      case CommandResult.Blocked blocked -> {
+      case CommandResult.Blocked _, CommandResult.Locked _ -> {
         var _ =
-            CompletableFuture.runAsync(() -> sendAfterLock(blocked), Thread::startVirtualThread)
+            CompletableFuture.runAsync(() -> sendAfterLock(commandResult), Thread::startVirtualThread)
                 .whenComplete((_, cause) -> failIfPresent(cause));
       }
     }
@@ -174,17 +177,18 @@ final class PrepareAttempts {
   }
 
   /** Takes the write's keys from their queues, which it then keeps until its statement ends. */
-  private void sendAfterLock(CommandResult.Blocked blocked) {
+  private void sendAfterLock(CommandResult blocked) {
     if (waits.isReordering() && !isBuffered) {
       throw SqlException.createConcurrentUpdate(null);
     }
     delayRepetition(blocked);
     checkRequest();
-    long[] keys = Objects.requireNonNullElse(write.lockKeys(), new long[0]);
+    // Rows that are only checked must not keep their writers waiting.
+    long[] keys = write.checkedRowIds().length > 0 ? new long[0] : Objects.requireNonNullElse(write.lockKeys(), new long[0]);
     RowLockRequest.Target target =
         new RowLockRequest.Target(keys, blocked, null, List.of(), 0, false);
     if (!rowLocks.lockKeys(
-        write.statementNumber(), Map.of(shardId, target), createPolicy(), expectsLock())) {
+        write.statementNumber(), Map.of(shardId, target), createPolicy(), expectsLock() ? LOST_LOCK_DELAY : null)) {
       throw createLostLockFailure();
     }
     if (backoffMillis == 0) {
@@ -196,7 +200,7 @@ final class PrepareAttempts {
   }
 
   /** A replica with a corrupt file can name a holder whose prepare is not pending. */
-  private void delayRepetition(CommandResult.Blocked blocked) {
+  private void delayRepetition(CommandResult blocked) {
     if (!blocked.equals(releasedLock)) {
       releasedLock = blocked;
       backoffMillis = 0;

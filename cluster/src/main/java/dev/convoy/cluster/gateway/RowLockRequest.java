@@ -82,7 +82,7 @@ final class RowLockRequest {
   /** The arguments of {@link RowLockProtocol.Acquire} that differ by shard. */
   record Target(
       long[] keys,
-      CommandResult.@Nullable Blocked blocker,
+      @Nullable CommandResult blocker,
       @Nullable ReadToken token,
       List<RowLockProtocol.Read> reads,
       long maxReplyBytes,

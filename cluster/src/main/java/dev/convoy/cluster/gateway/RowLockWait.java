@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import java.time.Duration;
 import dev.convoy.cluster.gateway.RowLockClient.Hold;
 import dev.convoy.cluster.gateway.RowLockRequest.Progress;
 import dev.convoy.cluster.lock.LockStatus;
@@ -73,11 +74,10 @@ final class RowLockWait implements AutoCloseable {
   }
 
   /**
-   * Returns the grants by group id. With {@code stopsAtHolder}, returns null instead of waiting
-   * long for a transaction that holds one of the keys. Throws 55P03 after the lock timeout, and
+   * Returns the grants by group id. Returns null once another transaction has held a key for {@code holderTimeout}, if that is given, or at once with a lock timeout. Until then the wait is neither shown nor part of a deadlock. Throws 55P03 after the lock timeout, and
    * 40001 to break a deadlock.
    */
-  @Nullable Map<Integer, RowLockProtocol.Grant> awaitGrants(boolean stopsAtHolder) {
+  @Nullable Map<Integer, RowLockProtocol.Grant> awaitGrants(@Nullable Duration holderTimeout) {
     while (true) {
       Map<Integer, RowLockProtocol.Grant> grants = request.findGrants();
       if (grants != null) {
@@ -87,7 +87,7 @@ final class RowLockWait implements AutoCloseable {
       if (inspection != null && inspection.isDone()) {
         Inspection result = inspection.join();
         inspection = null;
-        if (!continueWait(result, stopsAtHolder)) {
+        if (!continueWait(result, holderTimeout)) {
           return null;
         }
       }
@@ -174,7 +174,7 @@ final class RowLockWait implements AutoCloseable {
         .blockers();
   }
 
-  private boolean continueWait(Inspection result, boolean stopsAtHolder) {
+  private boolean continueWait(Inspection result, @Nullable Duration holderTimeout) {
     blockersByGroup.putAll(result.blockers());
     blockersByGroup.keySet().retainAll(request.listWaitingGroupIds());
     List<Blocker> blockers = result.blockers().values().stream().flatMap(List::stream).toList();
@@ -185,6 +185,11 @@ final class RowLockWait implements AutoCloseable {
       isBlocked = true;
       blockedNanos = System.nanoTime();
     }
+    long waitedNanos = System.nanoTime() - blockedNanos;
+    if (holderTimeout != null) {
+      return !result.hasFirmBlocker()
+          || (waitedNanos < holderTimeout.toNanos() && !waits.hasLockTimeout());
+    }
     waits.setWait(
         this,
         new LockStatus.Wait(
@@ -194,15 +199,11 @@ final class RowLockWait implements AutoCloseable {
                 .map(Blocker::holder)
                 .distinct()
                 .toList()));
-    boolean isLong = System.nanoTime() - blockedNanos > SHORT_WAIT_NANOS;
     if (result.hasFirmBlocker()) {
-      if (stopsAtHolder && (isLong || waits.hasLockTimeout())) {
-        return false;
-      }
       waits.checkLockTimeout(blockedNanos);
       nextInspectionNanos = waits.limitToLockTimeout(blockedNanos, nextInspectionNanos);
     }
-    if (isLong && policy.mayFindDeadlocks().getAsBoolean()) {
+    if (waitedNanos > SHORT_WAIT_NANOS && policy.mayFindDeadlocks().getAsBoolean()) {
       breakDeadlock(blockers);
     }
     return true;
@@ -230,6 +231,10 @@ final class RowLockWait implements AutoCloseable {
     if (request.hasQueued()) {
       client.countWait(System.nanoTime() - startNanos);
     }
-    waits.finishWait(this, blockedNanos);
+    if (isBlocked) {
+      // Counts the time also if the wait has not been shown.
+      waits.setWait(this, new LockStatus.Wait(null, List.of()));
+      waits.finishWait(this, blockedNanos);
+    }
   }
 }

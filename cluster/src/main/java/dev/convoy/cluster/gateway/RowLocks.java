@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -31,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * a release only once it reports a waiter, or when many are due. Thread-safe.
  */
 final class RowLocks {
+  /** Few waits last so long, and pay for the lookup that tells which keys they need. */
+  private static final Duration SELECTION_DELAY = Duration.ofMillis(100);
+
+  private static final Duration SELECTION_DELAY_PER_KEY = Duration.ofNanos(100_000);
+
   private static final int MAX_UNSENT_KEY_COUNT = 1 << 14;
 
   /** A request takes as much of a leader's memory as this many keys. */
@@ -141,7 +147,7 @@ final class RowLocks {
       boolean isHeld = false;
       try (RowLockWait wait = createWait(request, createStatementPolicy(plan.getTableName()))) {
         while (!isHeld && replaced != request) {
-          Map<Integer, Grant> grants = wait.awaitGrants(neededReads != null);
+          Map<Integer, Grant> grants = wait.awaitGrants(neededReads == null ? null : SELECTION_DELAY.plus(SELECTION_DELAY_PER_KEY.multipliedBy(countKeys(reads))));
           if (grants == null) {
             List<KeyedRead> needed = requireNonNull(neededReads).get();
             neededReads = null;
@@ -188,19 +194,18 @@ final class RowLocks {
   }
 
   /**
-   * Locks keys until the current statement ends, and reads nothing. With {@code stopsAtHolder}, it
-   * returns false instead of waiting long for a transaction that holds one.
+   * Locks keys until the current statement ends, and reads nothing. Returns false after {@code holderTimeout}; see {@link RowLockWait#awaitGrants}.
    */
   boolean lockKeys(
       int statementNumber,
       Map<Integer, Target> targetsByGroup,
       RowLockWait.Policy policy,
-      boolean stopsAtHolder) {
+      @Nullable Duration holderTimeout) {
     RowLockRequest request = startRequest(statementNumber, client.createRank(), targetsByGroup);
     boolean isHeld = false;
     try (RowLockWait wait = createWait(request, policy)) {
       while (!isHeld) {
-        Map<Integer, Grant> grants = wait.awaitGrants(stopsAtHolder);
+        Map<Integer, Grant> grants = wait.awaitGrants(holderTimeout);
         if (grants == null) {
           return false;
         }

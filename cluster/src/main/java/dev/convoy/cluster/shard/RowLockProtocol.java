@@ -49,7 +49,7 @@ public final class RowLockProtocol {
    * @param attempt a higher one withdraws the grant of the same request, and queues it again
    * @param rank the lowest is served first
    * @param keys ascending and distinct; see {@link dev.convoy.cluster.lock.RowKeys}
-   * @param blocker a pending prepare for whose end the grant also waits
+   * @param blocker a {@link CommandResult.Blocked} or {@link CommandResult.Locked} for whose release the grant also waits
    * @param token the snapshot and the own prepares that the rows include; null without reads
    */
   @Tag("AcquireRowLocks")
@@ -60,7 +60,7 @@ public final class RowLockProtocol {
       int statementNumber,
       long rank,
       long[] keys,
-      CommandResult.@Nullable Blocked blocker,
+      @Nullable CommandResult blocker,
       @Nullable ReadToken token,
       List<Read> reads,
       long maxReplyBytes)
@@ -105,6 +105,8 @@ public final class RowLockProtocol {
   public sealed interface Reply {}
 
   /**
+   * The request has all its keys.
+   *
    * @param position the rows include every commit whose prepares precede it
    * @param hasChanged whether the request has waited, or a row is newer than its snapshot
    * @param rows an encoded batch for each read with keys; null if they exceed the requested size

@@ -106,7 +106,7 @@ public final class RowLockService {
 
   /**
    * Calls {@code proposal} unless another transaction has locked a row of {@code request}. Each
-   * command is then blocked, and nothing is logged.
+   * command is then rejected, and nothing is logged.
    */
   CompletableFuture<ShardReply> proposeUnlessLocked(
       ShardProtocol.Append request, Supplier<CompletableFuture<ShardReply>> proposal) {
@@ -116,13 +116,13 @@ public final class RowLockService {
     Leadership leadership = getLeadership(request.groupId());
     ShardLocks locks = leadership.locks;
     ShardLocks.Admission admission = locks.admitWrites(request.locks());
-    if (admission.holder() != null) {
+    if (admission.rejection() != null) {
       // The holder may have committed before the sender's snapshot.
       ShardEntry entry = RecordCodec.decode(request.entry(), ShardEntry.class);
       locks.releaseEnded(entry.resolution().outcomes().stream().map(Outcome::transaction).toList());
       admission = locks.admitWrites(request.locks());
-      if (admission.holder() != null) {
-        return leadership.rejectEntry(entry, new CommandResult.Blocked(admission.holder(), 0));
+      if (admission.rejection() != null) {
+        return leadership.rejectEntry(entry, admission.rejection());
       }
     }
     List<CompletableFuture<Void>> unapplied = admission.unapplied();
@@ -145,9 +145,9 @@ public final class RowLockService {
     ShardEntry entry = RecordCodec.decode(request.entry(), ShardEntry.class);
     for (ShardCommand command : entry.commands()) {
       if (command instanceof ShardCommand.Prepare prepare && prepare.deletedRange() != null) {
-        CommandResult.Blocked blocked = leadership.locks.findLockInRange(prepare);
-        if (blocked != null) {
-          return leadership.rejectEntry(entry, blocked);
+        CommandResult.Locked locked = leadership.locks.findLockInRange(prepare);
+        if (locked != null) {
+          return leadership.rejectEntry(entry, locked);
         }
       }
     }

@@ -104,8 +104,6 @@ final class ShardLocks {
     boolean hasWaited;
     long byteCount;
 
-    /** One key that has blocked the delete of a range, or none. */
-    long[] keysInRange = new long[0];
 
     Lock(Acquire request, long[] keys) {
       this.request = request;
@@ -114,10 +112,10 @@ final class ShardLocks {
   }
 
   /**
-   * @param holder the transaction that blocks the entry, or null
+   * @param rejection null if the entry may be proposed
    * @param unapplied the arguments for {@link #markApplied}
    */
-  record Admission(@Nullable TransactionId holder, List<CompletableFuture<Void>> unapplied) {}
+  record Admission(CommandResult.@Nullable Locked rejection, List<CompletableFuture<Void>> unapplied) {}
 
   /** What a granted request reads, outside the monitor. */
   private record ReadState(
@@ -157,7 +155,7 @@ final class ShardLocks {
         lock = lock == null ? queueRequest(request) : requeueRequest(lock, request);
         lock.reply = reply;
         newGrants.remove(lock);
-        dropPseudoKey(lock);
+        dropBlockingKey(lock);
       } finally {
         startGrants();
       }
@@ -174,8 +172,12 @@ final class ShardLocks {
   @GuardedBy("this")
   private Lock queueRequest(Acquire request) {
     environment.checkMemory(estimateBytes(request));
-    CommandResult.Blocked blocker = request.blocker();
-    long[] blockingKeys = blocker == null ? new long[0] : findBlockingKeys(blocker);
+    long[] blockingKeys =
+        switch (request.blocker()) {
+          case CommandResult.Blocked blocked -> findBlockingKeys(blocked);
+          case CommandResult.Locked locked -> new long[] {locked.key()};
+          case null, default -> new long[0];
+        };
     Lock lock =
         addLock(
             request,
@@ -189,10 +191,6 @@ final class ShardLocks {
   /** Returns a key that is held as long as {@code blocker} blocks, or none if it has ended. */
   @GuardedBy("this")
   private long[] findBlockingKeys(CommandResult.Blocked blocker) {
-    if (blocker.statementNumber() < 0) {
-      Lock holder = findLock(blocker.holder(), -blocker.statementNumber());
-      return holder == null ? new long[0] : holder.keysInRange;
-    }
     if (!isUndecided(blocker)) {
       return new long[0];
     }
@@ -448,7 +446,7 @@ final class ShardLocks {
       for (long key : keys) {
         TransactionId holder = table.findHolder(key);
         if (holder != null && !holder.equals(write.transaction())) {
-          return new Admission(holder, List.of());
+          return new Admission(new CommandResult.Locked(holder, key), List.of());
         }
         hasAllKeys &= holder != null && table.isGranted(key);
       }
@@ -475,10 +473,9 @@ final class ShardLocks {
   }
 
   /**
-   * Returns a request that has locked a row which the admitted {@code rangeDelete} would delete,
-   * with its negated number in place of a statement's. Returns null if there is none. May block.
+   * Returns the lock of a row that the admitted {@code rangeDelete} would delete, or null. May block.
    */
-  CommandResult.@Nullable Blocked findLockInRange(ShardCommand.Prepare rangeDelete) {
+  CommandResult.@Nullable Locked findLockInRange(ShardCommand.Prepare rangeDelete) {
     List<Acquire> granted;
     List<Outcome> commits;
     synchronized (this) {
@@ -491,12 +488,8 @@ final class ShardLocks {
               ? OptionalLong.empty()
               : new LockedRowReader(store, request, commits)
                   .findKeyInRange(rangeDelete.table(), requireNonNull(rangeDelete.deletedRange()));
-      synchronized (this) {
-        Lock lock = findLock(request.transaction(), request.number());
-        if (key.isPresent() && lock != null) {
-          lock.keysInRange = new long[] {key.getAsLong()};
-          return new CommandResult.Blocked(request.transaction(), -request.number());
-        }
+      if (key.isPresent()) {
+        return new CommandResult.Locked(request.transaction(), key.getAsLong());
       }
     }
     return null;
@@ -619,9 +612,9 @@ final class ShardLocks {
     }
   }
 
-  /** Lets the other waiters for the same prepare continue. */
+  /** Releases the key of the request's blocker, for which it only had to wait. */
   @GuardedBy("this")
-  private void dropPseudoKey(Lock lock) {
+  private void dropBlockingKey(Lock lock) {
     if (lock.claim.isGranted() && lock.claim.getKeys().length > lock.request.keys().length) {
       table.retainKeys(lock.claim, lock.request.keys());
     }
@@ -633,7 +626,7 @@ final class ShardLocks {
     while (!newGrants.isEmpty()) {
       Lock lock = newGrants.removeLast();
       if (lock.reply != null && lock.claim.isGranted()) {
-        dropPseudoKey(lock);
+        dropBlockingKey(lock);
         int grantCount = lock.grantCount;
         Thread.startVirtualThread(() -> completeGrant(lock, grantCount));
       }

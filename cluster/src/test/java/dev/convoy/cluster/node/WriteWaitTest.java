@@ -109,7 +109,7 @@ final class WriteWaitTest {
               start(
                   isRangeDelete
                       ? () -> writer.tryDeleteRange(accounts.table(), 0, 0, 1)
-                      : () -> accounts.addToBalance(writer, 0, 5)))
+                      : () -> {accounts.addToBalance(writer, 0, 5); writer.flush();}))
           .succeedsWithin(TIMEOUT)
           .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
     }

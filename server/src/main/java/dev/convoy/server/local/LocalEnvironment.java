@@ -16,8 +16,21 @@ public interface LocalEnvironment {
    */
   void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer);
 
-  /** Returns whether the statement locks the rows that it looks up with {@code scan}. */
-  boolean locksRows(Scan scan);
+  /** Whether and why a statement locks the keys of a lookup. */
+  enum Locking {
+    NONE,
+    /** For UPDATE, DELETE and MERGE. */
+    CHANGE,
+    /** For INSERT ON CONFLICT DO UPDATE. */
+    UPSERT,
+    /** For INSERT ON CONFLICT DO NOTHING. */
+    INSERT
+  }
+
+  Locking selectLocking(Scan scan);
+
+  /** Throws if {@code rows}, the result of an INSERT that found no row, violate a constraint. */
+  void checkProposedRows(Batch rows);
 
   /**
    * Locks {@code keys} and returns their current rows. Returns null if those are too large. See

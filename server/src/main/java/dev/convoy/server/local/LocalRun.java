@@ -117,6 +117,10 @@ final class LocalRun {
     return hashesByStep.computeIfAbsent(step, _ -> new HashSet<>());
   }
 
+  void clearSeenHashes() {
+    hashesByStep.clear();
+  }
+
   /** Call when the result may depend on stored rows that are not locked. */
   void recordSnapshotRead() {
     hasReadSnapshot = true;
@@ -141,6 +145,6 @@ final class LocalRun {
         && batches.stream().mapToInt(Batch::getRowCount).sum() < lockedKeyCount) {
       throw SqlException.createChangedLockedRow();
     }
-    return new LocalResult(batches, lockedKeyCount > 0);
+    return new LocalResult(batches, lockedKeyCount > 0 && !hasReadSnapshot);
   }
 }

@@ -1,5 +1,8 @@
 package dev.convoy.server.local;
 
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import dev.convoy.server.local.LocalEnvironment.Locking;
 import dev.convoy.cluster.LockedRows;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.node.Scan;
@@ -111,18 +114,23 @@ record LookupJoin(
     return joinRows(lookUpRows(createProbe(List.of(rows), run), run), 0, run);
   }
 
-  /** Passes on the result for each of {@code inputs}. Locks their keys if the statement asks. */
-  void joinAll(List<Batch> inputs, LocalRun run, Consumer<Batch> consumer) {
+  /**
+   * Joins each of {@code inputs}, and passes on what {@code laterSteps} make of the result. Locks
+   * the keys if the statement asks for that.
+   */
+  void joinAll(
+      List<Batch> inputs, LocalRun run, UnaryOperator<Batch> laterSteps, Consumer<Batch> consumer) {
     Probe probe = createProbe(inputs, run);
+    Locking locking = run.getEnvironment().selectLocking(scan);
     Matches matches;
-    if (probe.distinctKeys().getRowCount() > 0 && run.getEnvironment().locksRows(scan)) {
-      matches = lockRows(probe, run);
+    if (probe.distinctKeys().getRowCount() > 0 && locking != Locking.NONE) {
+      matches = lockRows(probe, locking, laterSteps, run);
     } else {
       run.recordSnapshotRead();
       matches = lookUpRows(probe, run);
     }
     for (int index = 0; index < inputs.size(); index++) {
-      consumer.accept(joinRows(matches, index, run));
+      consumer.accept(laterSteps.apply(joinRows(matches, index, run)));
     }
   }
 
@@ -173,22 +181,63 @@ record LookupJoin(
     return matches;
   }
 
-  private Matches lockRows(Probe probe, LocalRun run) {
-    LockedRows rows =
-        run.getEnvironment()
-            .lockRows(
-                scan, probe.distinctKeys(), isOuter ? null : () -> findNeededKeys(probe, run));
+  private Matches lockRows(
+      Probe probe, Locking locking, UnaryOperator<Batch> laterSteps, LocalRun run) {
+    Matches matches = new Matches(probe);
+    Supplier<Batch> neededKeys =
+        switch (locking) {
+          case NONE, CHANGE -> isOuter ? null : () -> findSelectedKeys(probe, run);
+          case UPSERT ->
+              () -> {
+                checkProposedRows(probe, laterSteps, run);
+                return probe.distinctKeys();
+              };
+          case INSERT ->
+              () -> {
+                checkProposedRows(probe, laterSteps, run);
+                return findAbsentKeys(matches, run);
+              };
+        };
+    LockedRows rows = run.getEnvironment().lockRows(scan, probe.distinctKeys(), neededKeys);
     if (rows == null) {
       throw new LocalRun.DeclinedException();
     }
     run.recordLocks(probe.distinctKeys().getRowCount(), rows.hasChanged());
-    Matches matches = new Matches(probe);
+    if (matches.found.getRowCount() > 0) {
+      run.recordSnapshotRead();
+    }
     rows.rowsByRead().getFirst().forEach(batch -> matches.addRows(batch, run));
     return matches;
   }
 
+  /** As in PostgreSQL, an invalid proposed row fails without a wait for the existing one. */
+  private void checkProposedRows(Probe probe, UnaryOperator<Batch> laterSteps, LocalRun run) {
+    Matches none = new Matches(probe);
+    for (int index = 0; index < probe.inputs().size(); index++) {
+      Batch rows = laterSteps.apply(joinRows(none, index, run));
+      if (rows.getRowCount() > 0) {
+        run.getEnvironment().checkProposedRows(rows);
+      }
+    }
+    run.clearSeenHashes();
+  }
+
+  /**
+   * Adds the rows of the snapshot to {@code matches}, and returns the other keys. A statement that
+   * skips a row must not keep its writers waiting while it waits for another.
+   */
+  private Batch findAbsentKeys(Matches matches, LocalRun run) {
+    Batch distinctKeys = matches.probe.distinctKeys();
+    run.getEnvironment().lookUpRows(scan, distinctKeys, batch -> matches.addRows(batch, run));
+    return copyRows(
+        distinctKeys,
+        distinctKeys.getTypes(),
+        selectRows(
+            distinctKeys.getRowCount(), key -> matches.foundIndexes[key] == KeyIndex.NOT_FOUND));
+  }
+
   /** As in PostgreSQL, a statement waits only for the rows that it selects in its snapshot. */
-  private Batch findNeededKeys(Probe probe, LocalRun run) {
+  private Batch findSelectedKeys(Probe probe, LocalRun run) {
     Matches matches = lookUpRows(probe, run);
     BitSet needed = new BitSet();
     for (int index = 0; index < probe.inputs().size(); index++) {

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import java.util.function.Consumer;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
@@ -112,19 +113,28 @@ public record FailedUpsert(
     if (new PlanProperties().isVolatile(write.query().plan())) {
       return;
     }
+    Consumer<Batch> check = createConstraintCheck(context, write);
+    try (BatchSource rows = new QueryRunner(context).openQuery(write.query())) {
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        check.accept(batch);
+      }
+    }
+  }
+
+  /** Returns a check of the new rows in the batches of the query of {@code write}. */
+  static Consumer<Batch> createConstraintCheck(
+      StatementContext context, BoundStatement.Write write) {
     WriteTarget target = WriteTarget.open(context, write.table());
     target.setChecks(
         context.getCatalog().listConstraints(write.table(), TableConstraint.Check.class));
     int firstColumn = write.getAddressColumnCount();
     int[] ordinals =
         IntStream.range(firstColumn, firstColumn + write.table().columns().size()).toArray();
-    try (BatchSource rows = new QueryRunner(context).openQuery(write.query())) {
-      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-        Batch proposed = batch.selectColumns(ordinals);
-        NotNullConstraint.checkRows(write.table(), proposed);
-        target.enforceChecks(proposed);
-      }
-    }
+    return batch -> {
+      Batch rows = batch.selectColumns(ordinals);
+      NotNullConstraint.checkRows(write.table(), rows);
+      target.enforceChecks(rows);
+    };
   }
 
   /** Keeps the row id and the keys, so that no default is evaluated without need. */

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.optimizer.binder.BoundStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -52,10 +53,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows by primary key for a local plan, and locks those of {@code writtenTable}. One query
+ * Reads rows by primary key for a local plan, and locks those of the target of {@code write}. One query
  * reads the shards whose direct lookup fails.
  */
-record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTable)
+record KeyLookup(StatementContext context, BoundStatement.@Nullable Write write)
     implements LocalEnvironment {
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
@@ -89,11 +90,22 @@ record KeyLookup(StatementContext context, @Nullable TableDescriptor writtenTabl
 
   /** Only the scan of a write's target has the row id. */
   @Override
-  public boolean locksRows(Scan scan) {
-    return writtenTable != null
-        && writtenTable.tableId() == scan.table().tableId()
-        && scan.ordinals().contains(TableDescriptor.ROW_ID_ORDINAL)
-        && !context.transaction().isRepeatableRead();
+  public Locking selectLocking(Scan scan) {
+    if (write == null
+        || write.table().tableId() != scan.table().tableId()
+        || !scan.ordinals().contains(TableDescriptor.ROW_ID_ORDINAL)
+        || context.transaction().isRepeatableRead()) {
+      return Locking.NONE;
+    }
+    if (!write.hasConflictClause()) {
+      return Locking.CHANGE;
+    }
+    return write.deletesRows() ? Locking.UPSERT : Locking.INSERT;
+  }
+
+  @Override
+  public void checkProposedRows(Batch rows) {
+    FailedUpsert.createConstraintCheck(context, requireNonNull(write)).accept(rows);
   }
 
   @Override

@@ -162,7 +162,7 @@ public final class PreparedWrite {
       Cancellation.checkCancellation();
       return null;
     }
-    try (BatchSource rows = new KeyLookup(context, write.table()).tryRunPlan(plan, values)) {
+    try (BatchSource rows = new KeyLookup(context, write).tryRunPlan(plan, values)) {
       return rows == null ? null : new RowWriter(context, rows).runWrite(write);
     }
   }

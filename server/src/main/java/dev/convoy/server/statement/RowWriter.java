@@ -236,7 +236,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
       ReturningBuffer returning,
       Function<BatchSource, UnaryOperator<Batch>> selectorFactory,
       Consumer<Batch> writer) {
-    try (BatchSource source = openQuery(write.query(), write.table())) {
+    try (BatchSource source = openQuery(write.query(), write)) {
       return consumeRows(source, selectorFactory.apply(source), writer.andThen(returning::addRows));
     }
   }
@@ -257,7 +257,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     return rowCount;
   }
 
-  private BatchSource openQuery(BoundQuery query, @Nullable TableDescriptor writtenTable) {
+  private BatchSource openQuery(BoundQuery query, BoundStatement.@Nullable Write write) {
     if (computedRows != null) {
       return computedRows;
     }
@@ -271,7 +271,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
                             LocalPlan.tryCompile(query.plan(), List.of(), context.evaluation())))
                 .orElse(null);
     BatchSource rows =
-        plan == null ? null : new KeyLookup(context, writtenTable).tryRunPlan(plan, List.of());
+        plan == null ? null : new KeyLookup(context, write).tryRunPlan(plan, List.of());
     return rows != null ? rows : new QueryRunner(context).openQuery(query);
   }
 
