@@ -345,7 +345,22 @@ final class DeferredUpsertTest {
   }
 
   @Test
-  void keepsTheValuesOfEachExecutionOfAPreparedStatement() throws SQLException {
+  void flushesAFullBuffer() throws SQLException {
+    client.execute("BEGIN");
+    for (int firstId = 1; firstId < 4000; firstId += 500) {
+      client.execute(
+          """
+          INSERT INTO parcels SELECT id, 'new', 1, repeat(md5(id::text), 320) FROM generate_series(%d, %d) id
+          ON CONFLICT (id) DO UPDATE SET status = excluded.status"""
+              .formatted(firstId, firstId + 499));
+    }
+
+    other.assertFails("55P03", "UPDATE parcels SET weight = 7 WHERE id = 5");
+    client.execute("COMMIT");
+    assertThat(other.queryValue(COUNT_NEW)).isEqualTo("4000");
+  }
+
+  @Test void keepsTheValuesOfEachExecutionOfAPreparedStatement() throws SQLException {
     client.connection().setAutoCommit(false);
     try (PreparedStatement upsert =
         client

@@ -183,7 +183,7 @@ public final class PreparedWrite {
     if (deferred != null) {
       return deferred;
     }
-    try (BatchSource rows = new KeyLookup(context, write.table()).tryRunPlan(plan, values)) {
+    try (BatchSource rows = new KeyLookup(context, write).tryRunPlan(plan, values)) {
       return rows == null ? null : new RowWriter(context, rows).runWrite(write);
     }
   }

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.bench.freight.Write;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableConstraint;
@@ -247,7 +248,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
       ReturningBuffer returning,
       Function<BatchSource, UnaryOperator<Batch>> selectorFactory,
       Consumer<Batch> writer) {
-    try (BatchSource source = openQuery(write.query(), write.table())) {
+    try (BatchSource source = openQuery(write.query(), write)) {
       return consumeRows(source, selectorFactory.apply(source), writer.andThen(returning::addRows));
     }
   }
@@ -268,7 +269,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
     return rowCount;
   }
 
-  private BatchSource openQuery(BoundQuery query, @Nullable TableDescriptor writtenTable) {
+  private BatchSource openQuery(BoundQuery query, BoundStatement.@Nullable Write write) {
     if (computedRows != null) {
       return computedRows;
     }
@@ -282,7 +283,7 @@ public record RowWriter(StatementContext context, @Nullable BatchSource computed
                             LocalPlan.tryCompile(query.plan(), List.of(), context.evaluation())))
                 .orElse(null);
     BatchSource rows =
-        plan == null ? null : new KeyLookup(context, writtenTable).tryRunPlan(plan, List.of());
+        plan == null ? null : new KeyLookup(context, write).tryRunPlan(plan, List.of());
     return rows != null ? rows : new QueryRunner(context).openQuery(query);
   }
 
