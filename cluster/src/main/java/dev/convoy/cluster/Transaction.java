@@ -37,8 +37,8 @@ public interface Transaction extends AutoCloseable {
   /**
    * As {@link #acquireSnapshot}, for a write that can run again. Under READ COMMITTED it may return
    * the last snapshot that this node knows, while the latest one is on its way. {@link #lockRows}
-   * and the end of the statement's writes confirm it. Call {@link #confirmSnapshot} before any other
-   * read or side effect, and before an error is reported.
+   * and the end of the statement's writes confirm it. Call {@link #confirmSnapshot} before any
+   * other read or side effect, and before an error is reported.
    */
   Snapshot acquireTentativeSnapshot();
 

@@ -360,7 +360,8 @@ final class DeferredUpsertTest {
     assertThat(other.queryValue(COUNT_NEW)).isEqualTo("4000");
   }
 
-  @Test void keepsTheValuesOfEachExecutionOfAPreparedStatement() throws SQLException {
+  @Test
+  void keepsTheValuesOfEachExecutionOfAPreparedStatement() throws SQLException {
     client.connection().setAutoCommit(false);
     try (PreparedStatement upsert =
         client

@@ -1,15 +1,16 @@
 package dev.convoy.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
-import dev.convoy.testing.SqlClient;
 import org.junit.jupiter.api.Test;
-import dev.convoy.testing.TestCluster;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * A write is bound before its snapshot arrives. It still obeys all that another node has committed
@@ -17,7 +18,8 @@ import static org.assertj.core.api.Assertions.assertThat;
  */
 @Timeout(120)
 final class TentativeSnapshotTest {
-  private static final String UPSERT = "INSERT INTO docks SELECT id, get_load() FROM generate_series(1, 8) id ON CONFLICT (id) DO UPDATE SET load = excluded.load";
+  private static final String UPSERT =
+      "INSERT INTO docks SELECT id, get_load() FROM generate_series(1, 8) id ON CONFLICT (id) DO UPDATE SET load = excluded.load";
 
   private SqlClient owner;
   private SqlClient writer;
@@ -51,7 +53,14 @@ final class TentativeSnapshotTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {UPSERT, "INSERT INTO docks VALUES (2, 0)", "DELETE FROM docks WHERE id = 1", "DELETE FROM docks WHERE id = 7", "UPDATE docks SET load = 1 WHERE false"})
+  @ValueSource(
+      strings = {
+        UPSERT,
+        "INSERT INTO docks VALUES (2, 0)",
+        "DELETE FROM docks WHERE id = 1",
+        "DELETE FROM docks WHERE id = 7",
+        "UPDATE docks SET load = 1 WHERE false"
+      })
   void obeysARevoke(String sql) throws SQLException {
     owner.execute("REVOKE ALL ON docks FROM tentative_writer");
 
@@ -75,7 +84,8 @@ final class TentativeSnapshotTest {
 
   @Test
   void writesANewTableThatHidesAnother() throws SQLException {
-    owner.execute("CREATE TABLE tentative_first.docks (LIKE docks INCLUDING ALL); GRANT ALL ON tentative_first.docks TO tentative_writer");
+    owner.execute(
+        "CREATE TABLE tentative_first.docks (LIKE docks INCLUDING ALL); GRANT ALL ON tentative_first.docks TO tentative_writer");
     writer.execute(UPSERT + "; COMMIT");
 
     assertThat(owner.queryValue("SELECT count(*) FROM tentative_first.docks")).isEqualTo("8");

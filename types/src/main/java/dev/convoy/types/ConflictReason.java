@@ -16,6 +16,6 @@ public enum ConflictReason {
   TRANSACTION_INVALID,
   /** A row changed before the statement locked it. It keeps the lock for its next attempt. */
   LOCKED_ROW_CHANGED,
-/** The statement was bound in a tentative snapshot that lacked a schema change. */
-OUTDATED_SCHEMA
+  /** The statement was bound in a tentative snapshot that lacked a schema change. */
+  OUTDATED_SCHEMA
 }

@@ -216,8 +216,10 @@ public final class Gateway {
 
   long commit(CommitRequest request) {
     long version = committer.commit(request);
-    if (!request.schemaChanges().isEmpty()) { metadataReader.observeSchemaChange(version); }
-commitCount.increment();
+    if (!request.schemaChanges().isEmpty()) {
+      metadataReader.observeSchemaChange(version);
+    }
+    commitCount.increment();
     return version;
   }
 

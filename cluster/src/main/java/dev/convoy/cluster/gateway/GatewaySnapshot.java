@@ -33,7 +33,7 @@ final class GatewaySnapshot implements Snapshot {
   private volatile MetadataSnapshot metadata;
   private volatile long privateVersion;
   private volatile boolean isOpen = true;
-private volatile boolean isTentative;
+  private volatile boolean isTentative;
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
@@ -171,7 +171,8 @@ private volatile boolean isTentative;
 
   private GroupReadToken createReadToken(int groupId) {
     if (isTentative) {
-      throw new SqlException(SqlState.INTERNAL_ERROR, "shard " + groupId + " is read in a tentative snapshot");
+      throw new SqlException(
+          SqlState.INTERNAL_ERROR, "shard " + groupId + " is read in a tentative snapshot");
     }
     return new GroupReadToken(
         groupId,

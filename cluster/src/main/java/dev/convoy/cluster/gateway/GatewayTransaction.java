@@ -92,7 +92,10 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public Snapshot acquireSnapshot() {
-    return openSnapshot(context.getLockWaits().isReordering() ? this::startStatementInLastSnapshot : context::startStatement);
+    return openSnapshot(
+        context.getLockWaits().isReordering()
+            ? this::startStatementInLastSnapshot
+            : context::startStatement);
   }
 
   @Override
@@ -118,8 +121,10 @@ final class GatewayTransaction implements Transaction {
               gateway,
               pinned,
               context.findParticipants().map(this::describeOwnWrites).orElse(null));
-      if (context.isSnapshotTentative()) { snapshot.markTentative(); }
-context.setSnapshot(snapshot);
+      if (context.isSnapshotTentative()) {
+        snapshot.markTentative();
+      }
+      context.setSnapshot(snapshot);
       return snapshot;
     } catch (SqlException e) {
       pinned.pin().close();
@@ -178,8 +183,8 @@ context.setSnapshot(snapshot);
       List<KeyedRead> keyedReads,
       @Nullable Supplier<List<KeyedRead>> neededReads) {
     LockedRows rows = writes.lockRows(keyedReads, neededReads);
-context.confirmSnapshot();
-if (rows.hasChanged()) {
+    context.confirmSnapshot();
+    if (rows.hasChanged()) {
       if (context.getLockWaits().isReordering()) {
         throw SqlException.createChangedLockedRow();
       }
@@ -395,7 +400,9 @@ if (rows.hasChanged()) {
 
   @Override
   public void setReordering(boolean isReordering) {
-if (isReordering) { context.confirmSnapshot(); }
+    if (isReordering) {
+      context.confirmSnapshot();
+    }
     context.getLockWaits().setReordering(isReordering);
   }
 
@@ -448,7 +455,7 @@ if (isReordering) { context.confirmSnapshot(); }
   public void rollbackToSavepoint(Savepoint target) {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
-context.discardConfirmation();
+    context.discardConfirmation();
     writes.rollBack(savepoint.statementNumber());
     context
         .findRowLocks()

@@ -206,7 +206,10 @@ final class IndexedTableWriter {
    */
   List<CommitRequest.TableChange> finish(StatementLocks locks) {
     Batch keys = findInsertedKeys();
-    long[] keyHashes = keys == null ? null : keys.getRowCount() == 0 ? new long[0] : RowKeys.hashKeys(descriptor, keys);
+    long[] keyHashes =
+        keys == null
+            ? null
+            : keys.getRowCount() == 0 ? new long[0] : RowKeys.hashKeys(descriptor, keys);
     List<ShardWrite> tableWrites = table.takeOrSendWrites();
     context.participants().await(table.getEncodingFuture());
     long[] lockedKeys =

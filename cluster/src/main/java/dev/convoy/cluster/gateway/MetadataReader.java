@@ -39,9 +39,9 @@ final class MetadataReader {
   private final AtomicLong knownVersion = new AtomicLong();
 
   /** The version of the last schema change of this node; above that of the empty metadata. */
-private final AtomicLong schemaVersion = new AtomicLong(1);
+  private final AtomicLong schemaVersion = new AtomicLong(1);
 
-private volatile MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
+  private volatile MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
 
   /** The era of the metadata group in which {@link #metadata} was read. */
   private volatile long metadataEra;
@@ -124,7 +124,9 @@ private volatile MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
   /** Pins the last result of a read, unless this node knows that its schema is out of date. */
   Optional<PinnedMetadata> tryPinLatest(SnapshotOwner owner) {
     MetadataSnapshot latest = metadata;
-    return latest.version() >= schemaVersion.get() && metadataEra == client.getEra() ? tryPin(latest, owner) : Optional.empty();
+    return latest.version() >= schemaVersion.get() && metadataEra == client.getEra()
+        ? tryPin(latest, owner)
+        : Optional.empty();
   }
 
   void observeSchemaChange(long version) {

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
@@ -45,7 +47,8 @@ final class TransactionContext {
   private boolean isClosed;
 
   /** {@code read} began after its statement, which is bound in {@code tentative}. */
-  private record Confirmation(MetadataSnapshot tentative, CompletableFuture<MetadataSnapshot> read) {}
+  private record Confirmation(
+      MetadataSnapshot tentative, CompletableFuture<MetadataSnapshot> read) {}
 
   TransactionContext(Gateway gateway, IsolationLevel isolationLevel) {
     this.gateway = gateway;
@@ -58,8 +61,8 @@ final class TransactionContext {
     hadUsedSnapshot = hasUsedSnapshot;
     hasUsedSnapshot = true;
     if (isolationLevel == IsolationLevel.READ_COMMITTED) {
-hasReadLatestMetadata = true;
-return startStatementAtLatestVersion();
+      hasReadLatestMetadata = true;
+      return startStatementAtLatestVersion();
     }
     MetadataReader reader = gateway.getMetadataReader();
     hasReadLatestMetadata = repeatableMetadata == null;
@@ -74,7 +77,8 @@ return startStatementAtLatestVersion();
     MetadataReader reader = gateway.getMetadataReader();
     // A logged lock announces a schema change, after which a name may denote another table.
     MetadataReader.PinnedMetadata pinned =
-        isolationLevel != IsolationLevel.READ_COMMITTED || gateway.getLockClient().getTable().hasLoggedRequests()
+        isolationLevel != IsolationLevel.READ_COMMITTED
+                || gateway.getLockClient().getTable().hasLoggedRequests()
             ? null
             : reader.tryPinLatest(snapshotOwner).orElse(null);
     if (pinned == null) {
@@ -91,13 +95,17 @@ return startStatementAtLatestVersion();
     return confirmation != null;
   }
 
-  /** Returns metadata with all commits that were acknowledged before the current statement began. */
+  /**
+   * Returns metadata with all commits that were acknowledged before the current statement began.
+   */
   CompletableFuture<MetadataSnapshot> getConfirmedMetadata() {
     Confirmation pending = confirmation;
     return pending == null ? CompletableFuture.completedFuture(getMetadata()) : pending.read();
   }
 
-  /** See {@link dev.convoy.cluster.Transaction#confirmSnapshot}. A failure repeats until a rollback. */
+  /**
+   * See {@link dev.convoy.cluster.Transaction#confirmSnapshot}. A failure repeats until a rollback.
+   */
   void confirmSnapshot() {
     Confirmation pending = confirmation;
     if (pending == null) {
@@ -106,7 +114,10 @@ return startStatementAtLatestVersion();
     MetadataSnapshot latest = Futures.await(pending.read());
     if (!latest.catalog().schema().equals(pending.tentative().catalog().schema())
         || !latest.shardMap().equals(pending.tentative().shardMap())) {
-      throw SqlException.createConflict(ConflictReason.OUTDATED_SCHEMA, "could not serialize access due to a concurrent schema change", null);
+      throw SqlException.createConflict(
+          ConflictReason.OUTDATED_SCHEMA,
+          "could not serialize access due to a concurrent schema change",
+          null);
     }
     confirmation = null;
     if (latest.version() >= getMetadata().version()) {

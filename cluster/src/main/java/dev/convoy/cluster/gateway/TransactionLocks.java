@@ -130,8 +130,8 @@ final class TransactionLocks implements TableLocks {
   public RelationDescriptor.Sequence lockSequence(
       RelationDescriptor.Sequence sequence, Runnable cancellationCheck) {
     // No rollback undoes the use of a sequence.
-context.confirmSnapshot();
-long relationId = sequence.relationId();
+    context.confirmSnapshot();
+    long relationId = sequence.relationId();
     if (!context.getCommittedSchema().findRelation(relationId).equals(Optional.of(sequence))) {
       // This transaction has created or changed it.
       return sequence;

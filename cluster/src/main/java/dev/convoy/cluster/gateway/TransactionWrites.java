@@ -28,7 +28,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -155,8 +154,8 @@ final class TransactionWrites {
   /** See {@link Transaction#tryDeleteRange}. {@code checkReads} runs before each write. */
   OptionalLong tryDeleteRange(
       TableDescriptor table, int ordinal, long minimum, long maximum, Runnable checkReads) {
-context.requireOpen();
-context.confirmSnapshot();
+    context.requireOpen();
+    context.confirmSnapshot();
     List<IndexState> indexes = schema.getSchema().listIndexes(table.tableId());
     if (hasChanges(table.tableId())
         || writers.containsKey(table.tableId())
@@ -340,8 +339,8 @@ context.confirmSnapshot();
 
   /** Waits until each write of the current statement is buffered or prepared. */
   private void finishWriters() {
-context.requireOpen();
-context.confirmSnapshot();
+    context.requireOpen();
+    context.confirmSnapshot();
     Participants participants = context.findParticipants().orElse(null);
     if (participants == null) {
       return;
@@ -403,7 +402,9 @@ context.confirmSnapshot();
             .lockStatementRows(
                 statementNumber,
                 context.getMetadata(),
-                reads, context.getConfirmedMetadata(), createTokenFactory(statementNumber),
+                reads,
+                context.getConfirmedMetadata(),
+                createTokenFactory(statementNumber),
                 neededReads == null
                     ? null
                     : () -> lockedReads.updateAndGet(_ -> neededReads.get()));
@@ -431,7 +432,7 @@ context.confirmSnapshot();
 
   /** Call before the current statement reads rows that it does not name by key. */
   void prepareScan() {
-context.confirmSnapshot();
+    context.confirmSnapshot();
     flushBuffer();
     context.advanceOpenSnapshot();
   }
@@ -454,7 +455,7 @@ context.confirmSnapshot();
   }
 
   private void evaluateUpserts() {
-context.confirmSnapshot();
+    context.confirmSnapshot();
     List<WriteBuffer.Upsert> upserts = findBuffer().map(WriteBuffer::takeUpserts).orElse(List.of());
     if (!upserts.isEmpty()) {
       new UpsertEvaluator(gateway, context, this).evaluateUpserts(upserts);

@@ -113,9 +113,11 @@ public final class NodeLockTable {
         : CompletableFuture.allOf();
   }
 
-  public boolean hasLoggedRequests() { return !queues.isEmpty(); }
+  public boolean hasLoggedRequests() {
+    return !queues.isEmpty();
+  }
 
-/** Returns the last metadata entry that this copy has. */
+  /** Returns the last metadata entry that this copy has. */
   public synchronized long getIndex() {
     return index;
   }

@@ -1,21 +1,20 @@
 package dev.convoy.cluster.node;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import dev.convoy.types.ImmutableLists;
-import dev.convoy.plan.catalog.IndexDescriptor;
-import dev.convoy.cluster.KeyedRead;
-import dev.convoy.plan.catalog.RowAddress;
-import dev.convoy.cluster.shard.ShardEntry;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -43,10 +43,11 @@ final class WriteBufferTest {
   private volatile BiPredicate<Integer, String> isDropped = (_, _) -> false;
 
   private volatile CompletableFuture<Void> replication = CompletableFuture.allOf();
-  /** The commands of each entry that node 1 has sent. */
-private final List<Integer> commandCounts = new CopyOnWriteArrayList<>();
 
-private TestCluster cluster;
+  /** The commands of each entry that node 1 has sent. */
+  private final List<Integer> commandCounts = new CopyOnWriteArrayList<>();
+
+  private TestCluster cluster;
   private Accounts accounts;
 
   @BeforeEach
@@ -70,7 +71,7 @@ private TestCluster cluster;
     cluster.close();
   }
 
-@Test
+  @Test
   void endsAStatementWithoutReplicationAndHoldsItsLocks() {
     try (Transaction first = accounts.begin(1);
         Transaction updater = accounts.begin(2);
@@ -81,10 +82,16 @@ private TestCluster cluster;
       replication = new CompletableFuture<>();
       bufferDelete(first, 1);
       bufferInsert(first, 9, 10);
-      CompletableFuture<Void> update = CompletableFuture.runAsync(updater::flush, Thread::startVirtualThread);
-      CompletableFuture<Void> insert = CompletableFuture.runAsync(inserter::flush, Thread::startVirtualThread);
-      CompletableFuture<?> commit = CompletableFuture.supplyAsync(first::commit, Thread::startVirtualThread);
-      assertThat(Futures.awaitCompletion(CompletableFuture.anyOf(update, insert, commit), Duration.ofMillis(300))).isFalse();
+      CompletableFuture<Void> update =
+          CompletableFuture.runAsync(updater::flush, Thread::startVirtualThread);
+      CompletableFuture<Void> insert =
+          CompletableFuture.runAsync(inserter::flush, Thread::startVirtualThread);
+      CompletableFuture<?> commit =
+          CompletableFuture.supplyAsync(first::commit, Thread::startVirtualThread);
+      assertThat(
+              Futures.awaitCompletion(
+                  CompletableFuture.anyOf(update, insert, commit), Duration.ofMillis(300)))
+          .isFalse();
       replication.complete(null);
 
       commit.join();
@@ -110,7 +117,8 @@ private TestCluster cluster;
     try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
       assertThat(cluster.scanTable(snapshot, index.storage(), List.of(1, 0)))
           .hasSize(12)
-          .containsExactlyInAnyOrderElementsOf(cluster.scanTable(snapshot, accounts.table(), List.of(0, 1)));
+          .containsExactlyInAnyOrderElementsOf(
+              cluster.scanTable(snapshot, accounts.table(), List.of(0, 1)));
     }
   }
 
@@ -121,7 +129,8 @@ private TestCluster cluster;
       bufferInsert(transaction, 9, 10);
 
       TestCluster.waitUntil("the write is sent", () -> !commandCounts.isEmpty());
-      TestCluster.waitUntil("no snapshot is open", () -> cluster.sumMetric("convoy_open_snapshots") == 0);
+      TestCluster.waitUntil(
+          "no snapshot is open", () -> cluster.sumMetric("convoy_open_snapshots") == 0);
       var _ = transaction.commit();
     }
     assertThat(commandCounts).containsExactly(1);
@@ -132,8 +141,8 @@ private TestCluster cluster;
   void flushesOnlyForTheLookupOfABufferedKey() {
     try (Transaction transaction = accounts.begin(1)) {
       replication = new CompletableFuture<>();
-bufferInsert(transaction, 100, 200);
-bufferInsert(transaction, 200, 300);
+      bufferInsert(transaction, 100, 200);
+      bufferInsert(transaction, 200, 300);
       assertThat(startLookup(transaction, 2)).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(1);
       CompletableFuture<Integer> ownRowCount = startLookup(transaction, 150);
       assertThat(Futures.awaitCompletion(ownRowCount, Duration.ofMillis(100))).isFalse();
@@ -176,8 +185,8 @@ bufferInsert(transaction, 200, 300);
       isDropped = (_, _) -> false;
 
       if (isKeyTaken) {
-assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::flush);
-assertFailsWith(
+        assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::flush);
+        assertFailsWith(
             SqlState.SERIALIZATION_FAILURE, () -> transaction.rollbackToSavepoint(savepoint));
         assertFailsWith(SqlState.SERIALIZATION_FAILURE, transaction::commit);
       } else {
@@ -187,7 +196,7 @@ assertFailsWith(
     assertThat(accounts.read(1)).containsEntry(9L, isKeyTaken ? 0L : 5L);
   }
 
-@Test
+  @Test
   void failsOnlyTheTransactionThatLostItsLock() {
     var _ = IndexBuildTest.createIndex(accounts, 0, null);
     IndexBuildTest.waitUntilReady(cluster);
@@ -203,7 +212,8 @@ assertFailsWith(
 
       // The writes of older take row 1 and its index row, and meet those of younger on row 2.
       isDropped = (_, _) -> false;
-      CompletableFuture<?> commit = CompletableFuture.supplyAsync(older::commit, Thread::startVirtualThread);
+      CompletableFuture<?> commit =
+          CompletableFuture.supplyAsync(older::commit, Thread::startVirtualThread);
       bufferDelete(younger, 1);
 
       assertFailsWith(SqlState.SERIALIZATION_FAILURE, () -> Futures.await(commit));
@@ -212,9 +222,7 @@ assertFailsWith(
     assertThat(accounts.read(1)).containsOnlyKeys(0L, 3L);
   }
 
-
-
-private void bufferInsert(Transaction transaction, long firstId, long endId) {
+  private void bufferInsert(Transaction transaction, long firstId, long endId) {
     try (var _ = transaction.acquireSnapshot()) {
       accounts.insert(transaction, firstId, endId, _ -> 5);
       transaction.bufferWrites();
@@ -226,11 +234,20 @@ private void bufferInsert(Transaction transaction, long firstId, long endId) {
       List<Integer> addressOrdinals =
           ImmutableLists.concatenate(
               List.of(TableDescriptor.ROW_ID_ORDINAL, 0),
-              RowAddress.listOrdinals(accounts.table(), snapshot.getCatalog().getIndexes(accounts.table().tableId()), _ -> List.of(), false));
+              RowAddress.listOrdinals(
+                  accounts.table(),
+                  snapshot.getCatalog().getIndexes(accounts.table().tableId()),
+                  _ -> List.of(),
+                  false));
       List<Integer> ordinals = List.of(0, 1, TableDescriptor.ROW_ID_ORDINAL);
-      KeyedRead read = new KeyedRead(accounts.table(), ordinals, new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(id))));
-      Batch row = transaction.lockRows(snapshot, List.of(read), null).rowsByRead().getFirst().getFirst();
-      transaction.deleteRows(accounts.table(), row.selectColumns(addressOrdinals.stream().mapToInt(ordinals::indexOf).toArray()));
+      KeyedRead read =
+          new KeyedRead(
+              accounts.table(), ordinals, new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(id))));
+      Batch row =
+          transaction.lockRows(snapshot, List.of(read), null).rowsByRead().getFirst().getFirst();
+      transaction.deleteRows(
+          accounts.table(),
+          row.selectColumns(addressOrdinals.stream().mapToInt(ordinals::indexOf).toArray()));
       transaction.bufferWrites();
     }
   }
@@ -241,8 +258,6 @@ private void bufferInsert(Transaction transaction, long firstId, long endId) {
         .findFirst()
         .orElseThrow();
   }
-
-
 
   private void recordEntry(ShardEntry entry) {
     if (!entry.commands().isEmpty()) {

@@ -119,7 +119,11 @@ public final class LocalPlan {
     List<Step> laterSteps = steps.subList(lookupIndex + 1, steps.size());
     List<Batch> outputs = new ArrayList<>();
     ((LookupJoin) steps.get(lookupIndex))
-        .joinAll(inputs, run, pairs -> applySteps(laterSteps, pairs, run), rows -> addCopy(rows, outputs, run));
+        .joinAll(
+            inputs,
+            run,
+            pairs -> applySteps(laterSteps, pairs, run),
+            rows -> addCopy(rows, outputs, run));
     return outputs;
   }
 

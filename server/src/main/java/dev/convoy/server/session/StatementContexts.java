@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import dev.convoy.cluster.Transaction;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.access.Role;
@@ -44,7 +45,8 @@ record StatementContexts(
         : openContext(trace);
   }
 
-  private StatementContext openContext(StatementTrace trace, Function<Transaction, Snapshot> snapshotSource) {
+  private StatementContext openContext(
+      StatementTrace trace, Function<Transaction, Snapshot> snapshotSource) {
     int snapshotId = getRetainedSnapshotId();
     if (snapshotId != 0) {
       // Starts the statement in the transaction, from which the authorizer reads the newest roles.
@@ -52,7 +54,8 @@ record StatementContexts(
     }
     Snapshot snapshot =
         snapshotId == 0
-            ? trace.measurePhase(Phase.SNAPSHOT, () -> snapshotSource.apply(transactions.getTransaction()))
+            ? trace.measurePhase(
+                Phase.SNAPSHOT, () -> snapshotSource.apply(transactions.getTransaction()))
             : node.cluster()
                 .getRetainedSnapshots()
                 .acquireSnapshot(snapshotId, activity.getProcessId());

@@ -194,7 +194,8 @@ final class WriteRetrier {
       SqlException failure, Transaction.Savepoint savepoint) {
     return switch (failure.getConflictReason()) {
       case null -> false;
-      case CONCURRENT_UPDATE, LOCKED_ROW_CHANGED, NODE_LOSS, OUTDATED_SCHEMA, STATEMENT_DEADLOCK -> false;
+      case CONCURRENT_UPDATE, LOCKED_ROW_CHANGED, NODE_LOSS, OUTDATED_SCHEMA, STATEMENT_DEADLOCK ->
+          false;
       case DEADLOCK -> savepoint.holdsLocks();
       case STALE_READ, TRANSACTION_INVALID -> true;
     };
@@ -226,7 +227,8 @@ final class WriteRetrier {
       int retryCount,
       long rowWaitNanos,
       long switchNanos) {
-    if (failure.getConflictReason() == ConflictReason.LOCKED_ROW_CHANGED || failure.getConflictReason() == ConflictReason.OUTDATED_SCHEMA) {
+    if (failure.getConflictReason() == ConflictReason.LOCKED_ROW_CHANGED
+        || failure.getConflictReason() == ConflictReason.OUTDATED_SCHEMA) {
       return false;
     }
     if (failure.getConflictReason() == ConflictReason.NODE_LOSS) {

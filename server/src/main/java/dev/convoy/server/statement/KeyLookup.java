@@ -1,7 +1,6 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.bench.freight.Write;
-import dev.convoy.optimizer.binder.BoundStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -10,6 +9,7 @@ import dev.convoy.cluster.LockedRows;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
@@ -54,8 +54,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows by primary key for a local plan, and locks those of the target of {@code write}. One query
- * reads the shards whose direct lookup fails.
+ * Reads rows by primary key for a local plan, and locks those of the target of {@code write}. One
+ * query reads the shards whose direct lookup fails.
  */
 record KeyLookup(StatementContext context, BoundStatement.@Nullable Write write)
     implements LocalEnvironment {
@@ -146,8 +146,8 @@ record KeyLookup(StatementContext context, BoundStatement.@Nullable Write write)
 
   @Override
   public void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer) {
-context.confirmSnapshot();
-int shardCount = context.snapshot().getShardMap().shardCount();
+    context.confirmSnapshot();
+    int shardCount = context.snapshot().getShardMap().shardCount();
     List<SqlType> keyTypes = keys.getTypes();
     Map<Integer, Batch> keysByShard =
         new KeyedRead(scan.table(), scan.ordinals(), keys)

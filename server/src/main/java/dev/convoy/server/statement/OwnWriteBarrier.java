@@ -6,14 +6,16 @@ import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 
-/** Confirms the snapshot of a query, and flushes the write buffer if the query reads stored rows. */
+/**
+ * Confirms the snapshot of a query, and flushes the write buffer if the query reads stored rows.
+ */
 final class OwnWriteBarrier {
   private OwnWriteBarrier() {}
 
   /** A cancellation ends the wait. */
   static void awaitWrites(StatementContext context, PhysicalPlan plan) {
     context.confirmSnapshot();
-Snapshot snapshot = context.snapshot();
+    Snapshot snapshot = context.snapshot();
     if (snapshot.hasOwnWrites() && readsShards(plan.root())) {
       context
           .session()
