@@ -169,7 +169,7 @@ class BatchConflictTest {
     }
   }
 
-  /** Only the rows of some shards are repeated: a frequent key costs the statement no retry. */
+  /** A grant carries the current rows, so a frequent key costs the statement no retry. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -179,7 +179,7 @@ class BatchConflictTest {
       DELETE FROM batch_loads t USING generate_series(2, 41) s WHERE id = s AND n <> 7 RETURNING id, n | 38 | 7
       INSERT INTO batch_loads AS t (id) SELECT generate_series(2, 43) ON CONFLICT (id) DO UPDATE SET n = t.n + 1 WHERE t.n <> 7 RETURNING id, n | 41 | 105
       """)
-  void repeatsOnlyTheRejectedRowsOfAWriteByKey(String sql, int expectedRowCount, String expectedSum)
+  void continuesAWriteByKeyAfterItsWait(String sql, int expectedRowCount, String expectedSum)
       throws Exception {
     client.execute("CREATE INDEX batch_loads_by_n ON batch_loads (n)");
     client.execute("INSERT INTO batch_loads (id) SELECT generate_series(3, 41)");

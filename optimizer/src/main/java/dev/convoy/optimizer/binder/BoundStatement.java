@@ -66,6 +66,7 @@ public sealed interface BoundStatement
    * @param conflictKeys those of ON CONFLICT
    * @param mayRepeatKeys whether the executor must also skip a row that repeats one of those keys
    *     of an earlier written row
+   * @param skipsConflicts whether the action of ON CONFLICT is DO NOTHING
    * @param keepsKeys whether each row that replaces another has its primary key, and its values in
    *     all unique indexes
    */
@@ -77,6 +78,7 @@ public sealed interface BoundStatement
       List<String> returningNames,
       List<ConflictKey> conflictKeys,
       boolean mayRepeatKeys,
+      boolean skipsConflicts,
       boolean keepsKeys)
       implements BoundStatement {
     public boolean hasConflictClause() {

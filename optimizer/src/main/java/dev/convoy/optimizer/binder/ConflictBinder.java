@@ -282,7 +282,7 @@ final class ConflictBinder {
     }
     List<Expression> address =
         new ArrayList<>(
-            updatesRows ? writes.getRowAddress(existing, true) : writes.getRowKey(existing));
+            updatesRows ? writes.getRowAddress(existing, true) : writes.getLockAddress(existing));
     if (updatesRows && !violations.isEmpty() && context.properties.isVolatile(builder.getPlan())) {
       // No second evaluation could tell that the proposed row is invalid, and not that of the
       // action.
@@ -298,7 +298,7 @@ final class ConflictBinder {
         row,
         writes.createNamespace(writes.targetName, row),
         returning,
-        new WriteBinder.Conflicts(isWritten, conflictKeys, false, rowOrder),
+        new WriteBinder.Conflicts(isWritten, conflictKeys, false, updatesRows, rowOrder),
         writes.listKeyOrdinals().stream()
             .allMatch(
                 ordinal ->
@@ -325,7 +325,7 @@ final class ConflictBinder {
               key.createMatch(row, writes.getRow(existing)),
               null));
       List<Expression> earlier = address;
-      List<Expression> found = writes.getRowKey(existing);
+      List<Expression> found = writes.getLockAddress(existing);
       address =
           earlier.isEmpty()
               ? found
@@ -349,7 +349,7 @@ final class ConflictBinder {
         writes.createNamespace(writes.targetName, row),
         returning,
         new WriteBinder.Conflicts(
-            builder.computeColumn(new Coalesce(writeTests)), conflictKeys, true, order),
+            builder.computeColumn(new Coalesce(writeTests)), conflictKeys, true, false, order),
         true);
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
@@ -112,6 +113,11 @@ final class WriteBinder {
     return address;
   }
 
+  /** Returns the leading values of the address, which identify and lock a row. */
+  List<Expression> getLockAddress(Scan scan) {
+    return getRowAddress(scan, false).subList(0, RowAddress.countKeyColumns(table));
+  }
+
   /** Returns the columns that identify a row of {@code scan}. */
   List<Column> getRowKeyColumns(Scan scan) {
     return getRowKey(scan).stream()
@@ -121,7 +127,7 @@ final class WriteBinder {
   }
 
   /** Returns the row id and the shard-key value. */
-  List<Expression> getRowKey(Scan scan) {
+  private List<Expression> getRowKey(Scan scan) {
     return List.of(
         scan.columns().getLast(),
         table.shardKey() < 0
@@ -173,7 +179,7 @@ final class WriteBinder {
    * executor skips the rows that repeat a key, in {@code rowOrder}.
    */
   record Conflicts(
-      Column isWritten, List<ConflictKey> keys, boolean mayRepeatKeys, List<SortKey> rowOrder) {}
+      Column isWritten, List<ConflictKey> keys, boolean mayRepeatKeys, boolean updatesRows, List<SortKey> rowOrder) {}
 
   /** {@code conflicts} is null without ON CONFLICT. */
   BoundStatement.Write createWrite(
@@ -235,6 +241,7 @@ final class WriteBinder {
         List.copyOf(returningNames),
         conflicts == null ? List.of() : conflicts.keys(),
         conflicts != null && conflicts.mayRepeatKeys(),
+ conflicts != null && !conflicts.updatesRows(),
         keepsKeys);
   }
 }

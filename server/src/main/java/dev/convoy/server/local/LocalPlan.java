@@ -74,7 +74,7 @@ public final class LocalPlan {
     isSmall = false;
     try {
       LocalRun run = new LocalRun(environment, parameters, reservation);
-      LocalResult result = run.createResult(collectRows(run));
+      LocalResult result = new LocalResult(collectRows(run), run.isLocked());
       isSmall = wasSmall && run.getByteCount() <= MAX_SMALL_BYTES;
       return result;
     } catch (LocalRun.DeclinedException _) {
@@ -117,10 +117,17 @@ public final class LocalPlan {
       return inputs;
     }
     List<Step> laterSteps = steps.subList(lookupIndex + 1, steps.size());
-    List<Batch> outputs = new ArrayList<>();
-    ((LookupJoin) steps.get(lookupIndex))
-        .joinAll(inputs, run, pairs -> applySteps(laterSteps, pairs, run), rows -> addCopy(rows, outputs, run));
-    return outputs;
+    long inputByteCount = run.getByteCount();
+    while (true) {
+      List<Batch> outputs = new ArrayList<>();
+      ((LookupJoin) steps.get(lookupIndex))
+          .joinAll(inputs, run, pairs -> applySteps(laterSteps, pairs, run), rows -> addCopy(rows, outputs, run));
+      if (!run.needsRepetition(outputs.stream().mapToInt(Batch::getRowCount).sum())) {
+        return outputs;
+      }
+      // The snapshot has advanced, and the keys are still locked.
+      run.startRepetition(inputByteCount);
+    }
   }
 
   private static void addCopy(Batch rows, List<Batch> batches, LocalRun run) {

@@ -135,16 +135,24 @@ final class LocalRun {
     }
   }
 
+  /** Returns whether each key that the run has looked up is locked. */
+  boolean isLocked() {
+    return lockedKeyCount > 0 && !hasReadSnapshot;
+  }
+
   /**
-   * Returns the result with {@code batches}. No prepare will check a key that yields no row, and
-   * its lock may be lost with its leader. So it counts only if all keys were read in one snapshot.
+   * No prepare checks a key that yields no row, and its lock may be lost with its leader. So a
+   * result with {@code rowCount} rows stands only if all keys have one, or were read in one
+   * snapshot.
    */
-  LocalResult createResult(List<Batch> batches) {
-    if (hasChangedRows
-        && lockedKeyCount > 1
-        && batches.stream().mapToInt(Batch::getRowCount).sum() < lockedKeyCount) {
-      throw SqlException.createChangedLockedRow();
-    }
-    return new LocalResult(batches, lockedKeyCount > 0 && !hasReadSnapshot);
+  boolean needsRepetition(int rowCount) {
+    return hasChangedRows && lockedKeyCount > 1 && rowCount < lockedKeyCount;
+  }
+
+  /** Forgets what the run has done since it had {@code earlierByteCount}. */
+  void startRepetition(long earlierByteCount) {
+    byteCount = earlierByteCount;
+    hasReadSnapshot = false;
+    clearSeenHashes();
   }
 }

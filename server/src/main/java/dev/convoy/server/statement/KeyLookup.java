@@ -100,7 +100,7 @@ record KeyLookup(StatementContext context, BoundStatement.@Nullable Write write)
     if (!write.hasConflictClause()) {
       return Locking.CHANGE;
     }
-    return write.deletesRows() ? Locking.UPSERT : Locking.INSERT;
+    return write.skipsConflicts() ? Locking.INSERT : Locking.UPSERT;
   }
 
   @Override
