@@ -1,15 +1,15 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import dev.convoy.types.ConflictReason;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.LostColumns;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of a transaction share: the current statement, its snapshot, and the shards. */

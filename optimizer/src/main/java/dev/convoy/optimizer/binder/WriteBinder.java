@@ -6,6 +6,7 @@ import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.RowPolicy.Command;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -117,6 +118,11 @@ final class WriteBinder {
     return address;
   }
 
+  /** Returns the leading values of the address, which identify and lock a row. */
+  List<Expression> getLockAddress(Scan scan) {
+    return getRowAddress(scan, false).subList(0, RowAddress.countKeyColumns(table));
+  }
+
   /** Returns the columns that identify a row of {@code scan}. */
   List<Column> getRowKeyColumns(Scan scan) {
     return getRowKey(scan).stream()
@@ -126,7 +132,7 @@ final class WriteBinder {
   }
 
   /** Returns the row id and the shard-key value. */
-  List<Expression> getRowKey(Scan scan) {
+  private List<Expression> getRowKey(Scan scan) {
     return List.of(
         scan.columns().getLast(),
         table.shardKey() < 0
@@ -178,7 +184,11 @@ final class WriteBinder {
    * executor skips the rows that repeat a key, in {@code rowOrder}.
    */
   record Conflicts(
-      Column isWritten, List<ConflictKey> keys, boolean mayRepeatKeys, List<SortKey> rowOrder) {}
+      Column isWritten,
+      List<ConflictKey> keys,
+      boolean mayRepeatKeys,
+      boolean updatesRows,
+      List<SortKey> rowOrder) {}
 
   /** {@code conflicts} is null without ON CONFLICT. */
   BoundStatement.Write createWrite(
@@ -240,6 +250,7 @@ final class WriteBinder {
         List.copyOf(returningNames),
         conflicts == null ? List.of() : conflicts.keys(),
         conflicts != null && conflicts.mayRepeatKeys(),
+        conflicts != null && !conflicts.updatesRows(),
         keepsKeys,
         null);
   }

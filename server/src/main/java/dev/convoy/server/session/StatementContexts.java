@@ -1,8 +1,8 @@
 package dev.convoy.server.session;
 
-import dev.convoy.cluster.Transaction;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.DefinitionRules;

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.bench.freight.Write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -101,7 +100,7 @@ record KeyLookup(StatementContext context, BoundStatement.@Nullable Write write)
     if (!write.hasConflictClause()) {
       return Locking.CHANGE;
     }
-    return write.deletesRows() ? Locking.UPSERT : Locking.INSERT;
+    return write.skipsConflicts() ? Locking.INSERT : Locking.UPSERT;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.bench.freight.Write;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableConstraint;
