@@ -66,7 +66,7 @@ record KeyLookup(StatementContext context, BoundStatement.@Nullable Write write)
 
   /** See {@link LocalPlan#tryRun}. */
   @Nullable LocalWrite tryRunPlan(LocalPlan plan, List<FlatVector> parameters) {
-    QueryResources resources = context.node().resources().openQuery(0);
+    QueryResources resources = context.node().resources().openQuery(Long.MAX_VALUE);
     LocalResult result = null;
     try (SessionSequences.Attempt attempt = context.sequences().startAttempt()) {
       try {

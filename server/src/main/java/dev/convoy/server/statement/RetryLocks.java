@@ -19,7 +19,7 @@ public record RetryLocks(StatementContext context) {
   /** Locks the whole table if the rows are too many. */
   public void lockRows(BoundStatement.Write write) {
     TableDescriptor table = write.table();
-    try (QueryResources resources = context.node().resources().openQuery(0)) {
+    try (QueryResources resources = context.node().resources().openQuery(Long.MAX_VALUE)) {
       RowLockCollector locks =
           context.transaction().collectRowLocks(table, resources.createReservation());
       try (BatchSource rows = new QueryRunner(context).openQuery(write.query())) {
