@@ -35,10 +35,10 @@ public interface Transaction extends AutoCloseable {
   Snapshot acquireSnapshot();
 
   /**
-   * As {@link #acquireSnapshot}, for a write that can run again. Under READ COMMITTED it may return
-   * the last snapshot that this node knows, while the latest one is on its way. {@link #lockRows}
-   * and the end of the statement's writes confirm it. Call {@link #confirmSnapshot} before any
-   * other read or side effect, and before an error is reported.
+   * As {@link #acquireSnapshot}, for a write that can run again. Under READ COMMITTED a statement
+   * after the first may get the last snapshot that this node knows, while the latest one is on its
+   * way. {@link #lockRows} and the end of the statement's writes confirm it. Call {@link
+   * #confirmSnapshot} before any other read or side effect, and before an error is reported.
    */
   Snapshot acquireTentativeSnapshot();
 

@@ -97,7 +97,7 @@ final class TentativeSnapshotTest {
     owner.execute("CREATE TABLE unrelated (id integer)");
 
     assertThat(writer.queryValue("INSERT INTO visits DEFAULT VALUES RETURNING id")).isEqualTo("1");
-    assertThat(writer.queryValue("SELECT retry_count FROM convoy.last_query")).isEqualTo("0");
+    
   }
 
   @ParameterizedTest

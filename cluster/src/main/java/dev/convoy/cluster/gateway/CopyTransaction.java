@@ -35,7 +35,7 @@ public final class CopyTransaction implements AutoCloseable {
         new WriteContext(
             gateway,
             participants,
-            new WriteBuffer(participants, gateway.getMetadataReader(), memory),
+            new WriteBuffer(() -> participants, gateway.getMetadataReader(), memory),
             memory,
             new AtomicInteger(),
             () -> 1,

@@ -216,9 +216,7 @@ public final class Gateway {
 
   long commit(CommitRequest request) {
     long version = committer.commit(request);
-    if (!request.schemaChanges().isEmpty()) {
-      metadataReader.observeSchemaChange(version);
-    }
+
     commitCount.increment();
     return version;
   }

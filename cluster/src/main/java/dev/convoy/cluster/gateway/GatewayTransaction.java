@@ -87,7 +87,7 @@ final class GatewayTransaction implements Transaction {
   }
 
   private boolean isTableWritten(long tableId) {
-    return writes.hasChanges(tableId);
+    return writes.getTables().hasChanges(tableId);
   }
 
   @Override
@@ -114,7 +114,7 @@ final class GatewayTransaction implements Transaction {
     try {
       schema.startStatement();
       if (!context.isRepeatableRead()) {
-        writes.checkWrittenTables();
+        writes.getTables().checkWrittenTables();
       }
       GatewaySnapshot snapshot =
           new GatewaySnapshot(
@@ -165,7 +165,7 @@ final class GatewayTransaction implements Transaction {
       return Set.of();
     }
     Set<Long> tableIds =
-        writes.listChanges().stream()
+        writes.getTables().listChanges().stream()
             .filter(change -> change.insertedRowCount() > 0)
             .map(CommitRequest.TableChange::tableId)
             .collect(Collectors.toCollection(HashSet::new));
@@ -436,7 +436,7 @@ final class GatewayTransaction implements Transaction {
     return new SavedState(
         context.getStatementNumber(),
         schema.getChangeCount(),
-        !writes.listChanges().isEmpty(),
+        !writes.getTables().listChanges().isEmpty(),
         locks.getLockCount(),
         reads.getRemovalCount());
   }
@@ -484,7 +484,7 @@ final class GatewayTransaction implements Transaction {
   public OptionalLong commit() {
     try {
       writes.flushForCommit();
-      if (writes.listChanges().isEmpty() && schema.getChangeCount() == 0) {
+      if (writes.getTables().listChanges().isEmpty() && schema.getChangeCount() == 0) {
         locks.requireLoggedLocks();
         commit.markEmpty();
         return OptionalLong.empty();
@@ -506,7 +506,7 @@ final class GatewayTransaction implements Transaction {
     for (long relationId : locks.listExclusiveRelationIds()) {
       if (schema.getSchema().findRelation(relationId).orElse(null)
               instanceof RelationDescriptor.Table table
-          && writes.hasChanges(table.descriptor().tableId())) {
+          && writes.getTables().hasChanges(table.descriptor().tableId())) {
         schema.changeSchema(
             new SchemaChange.Put(
                 CatalogMap.EXCLUSIVE_WRITERS.createEntry(

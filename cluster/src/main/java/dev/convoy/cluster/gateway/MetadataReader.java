@@ -38,9 +38,6 @@ final class MetadataReader {
   /** No read that starts from now on returns a lower version. */
   private final AtomicLong knownVersion = new AtomicLong();
 
-  /** The version of the last schema change of this node; above that of the empty metadata. */
-  private final AtomicLong schemaVersion = new AtomicLong(1);
-
   private volatile MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
 
   /** The era of the metadata group in which {@link #metadata} was read. */
@@ -114,23 +111,12 @@ final class MetadataReader {
     return new PinnedMetadata(pinned, new Pin(pinned.version(), owner));
   }
 
-  /** Pins {@code earlier}, unless this node has allowed the horizon to pass it. */
-  synchronized Optional<PinnedMetadata> tryPin(MetadataSnapshot earlier, SnapshotOwner owner) {
-    return earlier.version() >= releasedVersion
-        ? Optional.of(pin(earlier, owner))
-        : Optional.empty();
-  }
-
-  /** Pins the last result of a read, unless this node knows that its schema is out of date. */
-  Optional<PinnedMetadata> tryPinLatest(SnapshotOwner owner) {
+  /** Pins the last result of a read, unless this node has allowed the horizon to pass it. */
+  synchronized Optional<PinnedMetadata> tryPinLatest(SnapshotOwner owner) {
     MetadataSnapshot latest = metadata;
-    return latest.version() >= schemaVersion.get() && metadataEra == client.getEra()
-        ? tryPin(latest, owner)
+    return metadataEra == client.getEra() && latest.version() >= releasedVersion
+        ? Optional.of(pin(latest, owner))
         : Optional.empty();
-  }
-
-  void observeSchemaChange(long version) {
-    schemaVersion.accumulateAndGet(version, Math::max);
   }
 
   MetadataSnapshot getLatestMetadata() {

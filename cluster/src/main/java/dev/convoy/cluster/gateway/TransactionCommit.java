@@ -52,17 +52,17 @@ final class TransactionCommit {
 
   private long sendCommit(Participants participants) {
 
-    writes.verifyWrites();
+    writes.getTables().verifyWrites(gateway);
     CommitRequest request =
         new CommitRequest(
             participants.getTransaction(),
             participants.listPrepared(),
-            writes.listChanges(),
+            writes.getTables().listChanges(),
             Stream.concat(
                     indexes.maintainedIndexes().listPreconditions().stream(),
                     schema.listCommitChanges().stream())
                 .toList(),
-            writes.getShardMapVersion());
+            writes.getTables().getShardMapVersion());
     isCommitSent = true;
     try {
       return gateway.commit(request);

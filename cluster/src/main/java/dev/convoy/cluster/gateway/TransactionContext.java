@@ -75,9 +75,12 @@ final class TransactionContext {
   /** See {@link dev.convoy.cluster.Transaction#acquireTentativeSnapshot}. */
   MetadataReader.PinnedMetadata startTentativeStatement() {
     MetadataReader reader = gateway.getMetadataReader();
+    // The first statement would miss the previous commit of its own session, and wait for its
+    // locks.
     // A logged lock announces a schema change, after which a name may denote another table.
     MetadataReader.PinnedMetadata pinned =
         isolationLevel != IsolationLevel.READ_COMMITTED
+                || metadata == null
                 || gateway.getLockClient().getTable().hasLoggedRequests()
             ? null
             : reader.tryPinLatest(snapshotOwner).orElse(null);
@@ -198,15 +201,15 @@ final class TransactionContext {
   }
 
   /**
-   * Pins the snapshot of the current statement. If that has ended and the horizon may have passed
-   * it, takes the latest one instead.
+   * Pins the snapshot of the current statement. If that has ended, takes the last one that this
+   * node knows, and reads the metadata only if the horizon may have passed that.
    */
   MetadataReader.Pin pinMetadata() {
     MetadataReader reader = gateway.getMetadataReader();
     MetadataReader.PinnedMetadata pinned =
-        reader
-            .tryPin(getMetadata(), snapshotOwner)
-            .orElseGet(() -> reader.readPinned(snapshotOwner));
+        snapshot != null && snapshot.isOpen()
+            ? reader.pin(getMetadata(), snapshotOwner)
+            : reader.tryPinLatest(snapshotOwner).orElseGet(() -> reader.readPinned(snapshotOwner));
     metadata = pinned.metadata();
     return pinned.pin();
   }

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import java.util.List;
@@ -35,6 +36,12 @@ record TransactionIndexes(
     }
   }
 
+  private List<Integer> listPreparedShardIds() {
+    return context.getParticipants().listPrepared().stream()
+        .map(CommitRequest.Participant::shardId)
+        .toList();
+  }
+
   /** Keeps the snapshot of the current statement. */
   private void startStatement() {
     writes.flush();
@@ -49,15 +56,14 @@ record TransactionIndexes(
 
     CatalogContents contents = schema.applyChanges(committedSchema);
     List<Long> droppedIds = maintainedIndexes.removeDroppedIndexes(contents);
-    droppedIds.forEach(writes::removeChanges);
+    droppedIds.forEach(writes.getTables()::removeDroppedIndex);
     List<IndexState> staleIndexes = maintainedIndexes.listStaleIndexes(contents);
     for (IndexState index : staleIndexes) {
       boolean lacksInserts = !maintainedIndexes.containsIndex(index);
       writeIndex(
           index.descriptor().getIndexId(),
           writer ->
-              writer.copyOwnWrites(
-                  writes.listPreparedShardIds(), lacksInserts, this::startStatement));
+              writer.copyOwnWrites(listPreparedShardIds(), lacksInserts, this::startStatement));
       maintainedIndexes.addIndex(index);
     }
     return !droppedIds.isEmpty() || !staleIndexes.isEmpty();

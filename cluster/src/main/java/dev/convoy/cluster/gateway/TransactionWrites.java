@@ -2,43 +2,37 @@ package dev.convoy.cluster.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.LockedRows;
-import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
-import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.KeyIndex;
 import dev.convoy.types.vector.Vector;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that one transaction inserts and deletes. */
+/**
+ * Passes the rows of one transaction's statements to their writers, and flushes its {@link
+ * WriteBuffer} before a statement reads or writes a row that the buffer may hold.
+ */
 final class TransactionWrites {
   private final Gateway gateway;
   private final TransactionContext context;
@@ -53,23 +47,11 @@ final class TransactionWrites {
   /** The writers of the current statement, by table id. */
   private final Map<Long, IndexedTableWriter> writers = new ConcurrentHashMap<>();
 
-  private final TableChanges changes = new TableChanges();
-  private final Map<Long, CommitRequest.TableChange> tableChanges = changes.getTotals();
+  private final WrittenTables tables;
+  private final WriteBuffer buffer;
+  private final DeferredUpserts upserts;
+
   private final StatementLocks statementLocks = new StatementLocks();
-
-  /** Null until the transaction writes. */
-  private volatile @Nullable WriteBuffer buffer;
-
-  private volatile @Nullable Long shardMapVersion;
-
-  /** The number of shards that hold each row of a written replicated table, by table id. */
-  private final Map<Long, Integer> copyCounts = new ConcurrentHashMap<>();
-
-  /** The written indexes that were dropped. Their rows stay on the shards, and do not count. */
-  private final Set<Long> droppedIndexIds = new HashSet<>();
-
-  /** The names of the written tables that other transactions can drop, by table id. */
-  private final Map<Long, String> committedTableNames = new ConcurrentHashMap<>();
 
   TransactionWrites(
       Gateway gateway,
@@ -85,14 +67,21 @@ final class TransactionWrites {
     this.maintainedIndexes = maintainedIndexes;
     this.memory = memory;
     this.encoder = encoder;
+    tables = new WrittenTables(context);
+    buffer = new WriteBuffer(context::getParticipants, gateway.getMetadataReader(), memory);
+    upserts = new DeferredUpserts(gateway, context, schema, this, buffer);
+  }
+
+  WrittenTables getTables() {
+    return tables;
   }
 
   void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
-      if (!table.primaryKey().isEmpty() && !isBufferEmpty()) {
-        flushIfBuffered(RowKeys.hashRows(table, rows));
-      }
       if (!table.primaryKey().isEmpty()) {
+        if (!buffer.isEmpty()) {
+          flushIfBuffered(RowKeys.hashRows(table, rows));
+        }
         context.getParticipants().getRowLocks().recordWrites(() -> RowKeys.hashRows(table, rows));
       }
       getWriter(table).insertRows(rows, table.shardKey());
@@ -157,7 +146,7 @@ final class TransactionWrites {
     context.requireOpen();
     context.confirmSnapshot();
     List<IndexState> indexes = schema.getSchema().listIndexes(table.tableId());
-    if (hasChanges(table.tableId())
+    if (tables.hasChanges(table.tableId())
         || writers.containsKey(table.tableId())
         || !RangeDeleter.isApplicable(table, ordinal, indexes)) {
       return OptionalLong.empty();
@@ -178,26 +167,7 @@ final class TransactionWrites {
   }
 
   void recordChange(CommitRequest.TableChange change) {
-    changes.addChange(context.getStatementNumber(), change);
-  }
-
-  List<Integer> listPreparedShardIds() {
-    return context.getParticipants().listPrepared().stream()
-        .map(CommitRequest.Participant::shardId)
-        .toList();
-  }
-
-  /** Returns the version of the shard map that routes all writes, or null before the first one. */
-  @Nullable Long getShardMapVersion() {
-    return shardMapVersion;
-  }
-
-  /** Throws 40001 if the current statement's shard map is not the one of the earlier writes. */
-  private void requireUnchangedShardMap() {
-    Long writtenVersion = shardMapVersion;
-    if (writtenVersion != null) {
-      context.getMetadata().shardMap().requireVersion(writtenVersion);
-    }
+    tables.addChange(context.getStatementNumber(), change);
   }
 
   WriteContext createWriteContext() {
@@ -205,12 +175,11 @@ final class TransactionWrites {
   }
 
   private WriteContext createWriteContext(IntSupplier statementNumber) {
-    requireUnchangedShardMap();
-    shardMapVersion = context.getMetadata().shardMap().version();
+    tables.recordShardMap();
     return new WriteContext(
         gateway,
         context.getParticipants(),
-        getBuffer(),
+        buffer,
         memory,
         lastWriteNumber,
         statementNumber,
@@ -226,77 +195,24 @@ final class TransactionWrites {
         table.tableId(), _ -> createWriter(table, context::getStatementNumber));
   }
 
-  private IndexedTableWriter createWriter(TableDescriptor table, IntSupplier statementNumber) {
+  IndexedTableWriter createWriter(TableDescriptor table, IntSupplier statementNumber) {
     List<IndexState> indexes = schema.getSchema().listIndexes(table.tableId());
     maintainedIndexes.recordWrite(table.tableId(), indexes);
-    if (table.distribution() == TableDistribution.REPLICATED) {
-      copyCounts.put(table.tableId(), context.getMetadata().shardMap().shardCount());
-    }
-    recordTableName(table.tableId());
+    tables.addTable(table);
     return new IndexedTableWriter(
         createWriteContext(statementNumber), table, indexes, maintainedIndexes);
-  }
-
-  private void recordTableName(long tableId) {
-    context
-        .getCommittedSchema()
-        .findTable(tableId)
-        .ifPresent(committed -> committedTableNames.put(tableId, committed.name()));
   }
 
   /** See {@link Transaction#tryDeferUpsert}. */
   boolean tryDeferUpsert(DeferredUpsert upsert) {
     context.requireOpen();
-    TableDescriptor table = upsert.table();
-    if (context.isRepeatableRead()
-        || context.getLockWaits().hasLockTimeout()
-        || upsert.getRowCount() > WriteBuffer.getMaxStatementRowCount()
-        || !schema.getSchema().listIndexes(table.tableId()).stream()
-            .allMatch(index -> acceptsAnyRow(table, index.descriptor()))
-        || new KeyIndex(upsert.selectKeys()).getDuplicateRow() != KeyIndex.NOT_FOUND) {
+    if (!upserts.canDefer(upsert)) {
       return false;
     }
-    long[] keyHashes = RowKeys.hashRows(table, upsert.input());
+    long[] keyHashes = RowKeys.hashRows(upsert.table(), upsert.input());
     flushIfBuffered(keyHashes);
-    getBuffer().addUpsert(new WriteBuffer.Upsert(context.getStatementNumber(), keyHashes, upsert));
-    recordTableName(table.tableId());
-    // Counted now, so that the commit notices an upsert that was never evaluated.
-    recordChange(new CommitRequest.TableChange(table.tableId(), upsert.getRowCount(), 0));
+    upserts.addUpsert(new WriteBuffer.Upsert(context.getStatementNumber(), keyHashes, upsert));
     return true;
-  }
-
-  private boolean acceptsAnyRow(TableDescriptor table, IndexDescriptor index) {
-    return !index.isUnique()
-        && (index.predicateSql() == null
-            || (index.hasCurrentPredicate()
-                && !ExpressionFailures.needsGuard(
-                    new IndexProjection(table, index, gateway.getPredicateBinder())
-                        .getPredicate())));
-  }
-
-  /** See {@link IndexedTableWriter#listAddressOrdinals}. */
-  List<Integer> listAddressOrdinals(TableDescriptor table) {
-    return IndexedTableWriter.listAddressOrdinals(
-        table, schema.getSchema().listIndexes(table.tableId()), gateway.getPredicateBinder());
-  }
-
-  /**
-   * Buffers or prepares what {@code producer} writes, as writes of the statement of {@code entry}.
-   */
-  void writeUpsert(
-      WriteBuffer.Upsert entry, StatementLocks locks, Consumer<IndexedTableWriter> producer) {
-    TableDescriptor table = entry.upsert().table();
-    IndexedTableWriter writer = createWriter(table, entry::statementNumber);
-    producer.accept(writer);
-    writer.finish(locks).forEach(change -> changes.addChange(entry.statementNumber(), change));
-    changes.addChange(
-        entry.statementNumber(),
-        new CommitRequest.TableChange(table.tableId(), -entry.upsert().getRowCount(), 0));
-    Participants participants = context.getParticipants();
-    participants.await(participants.drain());
-    if (getBuffer().isFull()) {
-      getBuffer().sendWrites();
-    }
   }
 
   private IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys) {
@@ -309,23 +225,6 @@ final class TransactionWrites {
           new SchemaChange.SpreadKeys(index.getIndexId(), index.spreadKeys().size(), keys));
       return schema.getSchema().findIndex(index.getIndexId()).orElseThrow().descriptor();
     }
-  }
-
-  private synchronized WriteBuffer getBuffer() {
-    WriteBuffer current = buffer;
-    if (current == null) {
-      current = new WriteBuffer(context.getParticipants(), gateway.getMetadataReader(), memory);
-      buffer = current;
-    }
-    return current;
-  }
-
-  private Optional<WriteBuffer> findBuffer() {
-    return Optional.ofNullable(buffer);
-  }
-
-  private boolean isBufferEmpty() {
-    return findBuffer().map(WriteBuffer::isEmpty).orElse(true);
   }
 
   /** Ends the current statement. Its writes are prepared, unless it has buffered them. */
@@ -351,7 +250,7 @@ final class TransactionWrites {
     statementLocks.clear();
     participants.await(participants.drain());
     memory.releaseShare();
-    findBuffer().ifPresent(WriteBuffer::finishLookups);
+    buffer.finishLookups();
   }
 
   /** See {@link Transaction#bufferWrites}. */
@@ -360,7 +259,7 @@ final class TransactionWrites {
       lockInsertedKeys();
     }
     finishWriters();
-    if (findBuffer().filter(WriteBuffer::isFull).isPresent()) {
+    if (buffer.isFull()) {
       flushBuffer();
     }
   }
@@ -380,7 +279,7 @@ final class TransactionWrites {
 
   /** See {@link RowLocks#lockRows}. The rows include the writes before {@code readingStatement}. */
   LockedRows lockUntilEnd(int statementNumber, List<KeyedRead> reads, int readingStatement) {
-    getBuffer().startLookups();
+    buffer.startLookups();
     MetadataSnapshot metadata = context.getMetadata();
     return context
         .getParticipants()
@@ -426,8 +325,8 @@ final class TransactionWrites {
   /** As {@link #flush}, once no statement can be rolled back. */
   void flushForCommit() {
     finishWriters();
-    evaluateUpserts();
-    findBuffer().ifPresent(WriteBuffer::sendMergedWrites);
+    upserts.evaluateUpserts();
+    buffer.sendMergedWrites();
   }
 
   /** Call before the current statement reads rows that it does not name by key. */
@@ -439,40 +338,28 @@ final class TransactionWrites {
 
   /** Waits until the writes of the statements that have ended are prepared. */
   private void flushBuffer() {
-    evaluateUpserts();
-    findBuffer().ifPresent(WriteBuffer::sendWrites);
+    upserts.evaluateUpserts();
+    buffer.sendWrites();
   }
 
   /** See {@link Transaction#flushDeferredUpserts}. */
   void flushDeferredUpserts() {
-    if (!listUpserts().isEmpty()) {
+    if (!buffer.listUpserts().isEmpty()) {
       flush();
     }
   }
 
-  private List<WriteBuffer.Upsert> listUpserts() {
-    return findBuffer().map(WriteBuffer::listUpserts).orElse(List.of());
-  }
-
-  private void evaluateUpserts() {
-    context.confirmSnapshot();
-    List<WriteBuffer.Upsert> upserts = findBuffer().map(WriteBuffer::takeUpserts).orElse(List.of());
-    if (!upserts.isEmpty()) {
-      new UpsertEvaluator(gateway, context, this).evaluateUpserts(upserts);
-    }
-  }
-
   private void flushIfBuffered(long[] keyHashes) {
-    if (getBuffer().containsAnyKey(keyHashes)) {
+    if (buffer.containsAnyKey(keyHashes)) {
       flushBuffer();
     }
   }
 
   /** Call before the current statement reads the rows of {@code table} with {@code keys}. */
   void prepareLookup(TableDescriptor table, Batch keys) {
-    if (!isBufferEmpty()) {
+    if (!buffer.isEmpty()) {
       flushIfBuffered(RowKeys.hashKeys(table, keys));
-      getBuffer().startLookups();
+      buffer.startLookups();
     }
     context.advanceOpenSnapshot();
   }
@@ -481,73 +368,19 @@ final class TransactionWrites {
    * Returns whether the shards have all writes of the statements before {@code statementNumber}.
    */
   boolean isFlushedBefore(int statementNumber) {
-    return findBuffer().map(current -> current.isEmptyBefore(statementNumber)).orElse(true);
-  }
-
-  /**
-   * Throws 40001 if the current statement would not see earlier writes, because the shard map has
-   * changed, or their table has been dropped or truncated. Their lock prevents that until the epoch
-   * ends.
-   */
-  void checkWrittenTables() {
-    if (!tableChanges.isEmpty()) {
-      requireUnchangedShardMap();
-    }
-    committedTableNames.forEach(
-        (tableId, name) -> {
-          if (hasChanges(tableId) && context.getCommittedSchema().findTable(tableId).isEmpty()) {
-            throw CatalogContents.createConcurrentChangeFailure(name);
-          }
-        });
-  }
-
-  /** Returns whether a statement that has ended has changed {@code tableId}. */
-  boolean hasChanges(long tableId) {
-    return tableChanges.containsKey(tableId);
-  }
-
-  /** Returns the writes of the statements that have ended, in the order of their table ids. */
-  List<CommitRequest.TableChange> listChanges() {
-    return List.copyOf(tableChanges.values());
+    return buffer.isEmptyBefore(statementNumber);
   }
 
   /** Includes the indexes that the deferred upserts will change. */
   Set<Long> getChangedTableIds() {
-    Set<Long> tableIds = new HashSet<>(tableChanges.keySet());
-    for (WriteBuffer.Upsert entry : listUpserts()) {
+    Set<Long> tableIds = new HashSet<>(tables.getTableIds());
+    for (WriteBuffer.Upsert entry : buffer.listUpserts()) {
       schema
           .getSchema()
           .listIndexes(entry.upsert().table().tableId())
           .forEach(index -> tableIds.add(index.descriptor().getIndexId()));
     }
     return tableIds;
-  }
-
-  void removeChanges(long tableId) {
-    changes.removeTable(tableId);
-    droppedIndexIds.add(tableId);
-  }
-
-  /** See {@link CommitVerifier}. Call once no write is in flight or buffered. */
-  void verifyWrites() {
-    Participants participants = context.getParticipants();
-    CommitVerifier.verifyRowCounts(
-        Maps.transformValues(tableChanges, this::multiplyByCopyCount),
-        Lists.transform(
-            participants.listAcceptedChanges(),
-            accepted -> Maps.filterKeys(accepted, tableId -> !droppedIndexIds.contains(tableId))));
-    Long mapVersion = shardMapVersion;
-    if (mapVersion != null) {
-      CommitVerifier.verifyFingerprints(gateway, participants, mapVersion);
-    }
-  }
-
-  private CommitRequest.TableChange multiplyByCopyCount(CommitRequest.TableChange change) {
-    int copyCount = copyCounts.getOrDefault(change.tableId(), 1);
-    return new CommitRequest.TableChange(
-        change.tableId(),
-        copyCount * change.insertedRowCount(),
-        copyCount * change.deletedRowCount());
   }
 
   /** Discards the writes from {@code firstStatement} on. */
@@ -558,21 +391,18 @@ final class TransactionWrites {
     Participants participants = context.findParticipants().orElse(null);
     if (participants != null) {
       participants.stopStatement();
-      findBuffer().ifPresent(current -> current.discardStatements(firstStatement));
+      buffer.discardStatements(firstStatement);
       participants.rollBack(firstStatement, context.getStatementNumber());
-      findBuffer().ifPresent(WriteBuffer::finishLookups);
+      buffer.finishLookups();
     }
-    changes.removeStatements(firstStatement);
-    maintainedIndexes.retainTables(tableChanges.keySet());
-    if (tableChanges.isEmpty()) {
-      shardMapVersion = null;
-    }
+    tables.removeStatements(firstStatement);
+    maintainedIndexes.retainTables(tables.getTableIds());
     memory.releaseShare();
   }
 
   void close() {
     writers.clear();
-    findBuffer().ifPresent(WriteBuffer::close);
+    buffer.close();
     memory.close();
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,9 @@ final class WriteBuffer {
     }
   }
 
-  private final Participants participants;
+  /** Is not called while the buffer is empty, since it gives the transaction an id. */
+  private final Supplier<Participants> participants;
+
   private final MetadataReader metadataReader;
   private final WriteMemory.Account memory;
 
@@ -122,7 +125,9 @@ final class WriteBuffer {
   private MetadataReader.@Nullable Pin pin;
 
   WriteBuffer(
-      Participants participants, MetadataReader metadataReader, WriteMemory.Account memory) {
+      Supplier<Participants> participants,
+      MetadataReader metadataReader,
+      WriteMemory.Account memory) {
     this.participants = participants;
     this.metadataReader = metadataReader;
     this.memory = memory;
@@ -141,10 +146,11 @@ final class WriteBuffer {
    */
   void addWrites(
       int statementNumber, long[] hashes, List<ShardWrite> writes, MetadataSnapshot metadata) {
+    Participants shards = participants.get();
     runBetweenFlushes(
         () -> {
           addEntry(new LockedWrites(statementNumber, hashes, writes));
-          startTimer(metadata);
+          startTimer(shards, metadata);
         });
   }
 
@@ -166,7 +172,7 @@ final class WriteBuffer {
     return upserts;
   }
 
-  private synchronized void startTimer(MetadataSnapshot metadata) {
+  private synchronized void startTimer(Participants shards, MetadataSnapshot metadata) {
     if (pin == null) {
       pin = metadataReader.pin(metadata).pin();
       timer =
@@ -179,7 +185,7 @@ final class WriteBuffer {
           timer.thenAccept(
               hasExpired -> {
                 if (hasExpired) {
-                  Thread.startVirtualThread(this::sendIfOverdue);
+                  Thread.startVirtualThread(() -> sendIfOverdue(shards));
                 }
               });
     }
@@ -224,7 +230,7 @@ final class WriteBuffer {
 
   void finishLookups() {
     replaceState(State.LOOKING_UP, State.HOLDING);
-    sendIfOverdue();
+    sendIfOverdue(participants.get());
   }
 
   private synchronized void replaceState(State expected, State next) {
@@ -242,21 +248,27 @@ final class WriteBuffer {
   }
 
   private void sendWrites(UnaryOperator<List<ShardWrite>> merger) {
-    participants.checkFailure();
-    startSending(EnumSet.of(State.HOLDING, State.LOOKING_UP), merger);
+    synchronized (this) {
+      if (state == State.EMPTY) {
+        return;
+      }
+    }
+    participants.get().checkFailure();
+    startSending(participants.get(), EnumSet.of(State.HOLDING, State.LOOKING_UP), merger);
     runBetweenFlushes(() -> {});
   }
 
-  private void sendIfOverdue() {
+  private void sendIfOverdue(Participants shards) {
     synchronized (this) {
       if (!timer.getNow(false)) {
         return;
       }
     }
-    startSending(EnumSet.of(State.HOLDING), UnaryOperator.identity());
+    startSending(shards, EnumSet.of(State.HOLDING), UnaryOperator.identity());
   }
 
-  private void startSending(Set<State> expectedStates, UnaryOperator<List<ShardWrite>> merger) {
+  private void startSending(
+      Participants shards, Set<State> expectedStates, UnaryOperator<List<ShardWrite>> merger) {
     List<ShardWrite> writes;
     CompletableFuture<Void> end = new CompletableFuture<>();
     synchronized (this) {
@@ -277,13 +289,13 @@ final class WriteBuffer {
     var _ =
         CompletableFuture.completedFuture(writes)
             .thenApply(merger)
-            .thenCompose(participants::sendBufferedWrites)
+            .thenCompose(shards::sendBufferedWrites)
             .whenComplete(
                 (_, cause) -> {
                   if (cause == null) {
                     removeEntries(LockedWrites.class::isInstance);
                   } else {
-                    participants.failTransaction(SqlException.from(cause));
+                    shards.failTransaction(SqlException.from(cause));
                     close();
                   }
                   end.complete(null);
@@ -297,17 +309,18 @@ final class WriteBuffer {
 
   /** Runs {@code action} under the monitor. A cancellation ends the wait, but not the flush. */
   private void runBetweenFlushes(Runnable action) {
+    Participants shards = participants.get();
     while (true) {
       CompletableFuture<Void> end;
       synchronized (this) {
         if (state != State.FLUSHING) {
-          participants.checkFailure();
+          shards.checkFailure();
           action.run();
           return;
         }
         end = flushEnd;
       }
-      participants.awaitUnlessFailed(end);
+      shards.awaitUnlessFailed(end);
     }
   }
 
