@@ -10,10 +10,12 @@ public enum HeapShare {
   /** Bitmaps of deleted rows, and key summaries without those rows. */
   SEGMENT_CACHE(3),
   PLAN_CACHE(2),
+  /** The plans that other coordinators have sent. */
+  PLAN_TEMPLATES(1),
   REGEX_CACHES(2),
   QUERY_LOG(1),
   /** The catalog, connections, batches in flight, and the room that the collector needs. */
-  UNRESERVED(20);
+  UNRESERVED(19);
 
   private final int percentage;
 

@@ -10,13 +10,15 @@ import dev.convoy.distributed.scheduler.QueryUsage;
 import dev.convoy.distributed.worker.AttemptRegistry;
 import dev.convoy.distributed.worker.AttemptStart;
 import dev.convoy.distributed.worker.AttemptStatus;
+import dev.convoy.distributed.worker.Invocation;
 import dev.convoy.distributed.worker.NodeAttempt;
 import dev.convoy.distributed.worker.NodeReport;
+import dev.convoy.plan.template.PlanInstance;
+import dev.convoy.plan.template.PlanTemplate;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ final class CoordinatedAttempt implements BatchSource {
   private final long attemptId = ThreadLocalRandom.current().nextLong();
   private final AttemptPlanner.PreparedAttempt prepared;
   private final Transport transport;
+  private final PlanSender planSender;
   private final ReplicaSelector selector;
   private final PlanSupervisor supervisor;
   private final StragglerDetector detector;
@@ -73,6 +76,7 @@ final class CoordinatedAttempt implements BatchSource {
     this.prepared = prepared;
     this.transport = transport;
     this.selector = selector;
+    planSender = coordinator.getPlanSender();
     QueryRequest request = prepared.request();
     QuerySchedule schedule = prepared.schedule();
     supervisor = new PlanSupervisor(request.plan(), request.replanner());
@@ -80,17 +84,18 @@ final class CoordinatedAttempt implements BatchSource {
         new AttemptStart.Program(
             schedule.root(),
             prepared.cachePlan().directives(),
-            request.plan().limits(),
-            schedule.layout(),
-            request.forwarding(),
-            prepared.grant().priority(),
-            request.evaluationContext(),
-            request.memoryLimitBytes(),
-            request.isCacheEnabled(),
-            request.usesSummaries(),
-            request.isProfiled(),
-            request.isWarmUp(),
-            request.isShort());
+            new AttemptStart.Options(
+                request.plan().limits(),
+                schedule.layout(),
+                request.forwarding(),
+                prepared.grant().priority(),
+                request.evaluationContext(),
+                request.memoryLimitBytes(),
+                request.isCacheEnabled(),
+                request.usesSummaries(),
+                request.isProfiled(),
+                request.isWarmUp(),
+                request.isShort()));
     detector =
         new StragglerDetector(
             schedule.shardIdsByNode().size(),
@@ -114,8 +119,7 @@ final class CoordinatedAttempt implements BatchSource {
             coordinator,
             local,
             supervisor,
-            new FetchRequests(
-                coordinator.getFetchTimeout(), transport, selector, local, program, request));
+            new FetchRequests(coordinator, transport, selector, local, program.options(), request));
     task = local.getResources().createTask();
     task.markUrgent();
     pendingReports.put(localId, local.getReport().thenApply(Optional::of));
@@ -129,9 +133,13 @@ final class CoordinatedAttempt implements BatchSource {
   /** Starts the other nodes. A failure is raised by the first read. */
   void sendRequests() {
     List<Integer> nodeIds = prepared.schedule().getRemoteNodeIds();
+    if (nodeIds.isEmpty()) {
+      return;
+    }
     try {
-      byte[] encoded = nodeIds.isEmpty() ? new byte[0] : RecordCodec.encodeSharing(program);
-      nodeIds.forEach(nodeId -> startNode(nodeId, encoded));
+      PlanInstance instance = prepared.request().getInstance(program.root());
+      byte[] invocation = Invocation.create(instance.arguments(), program).encode();
+      nodeIds.forEach(nodeId -> startNode(nodeId, instance.template(), invocation));
     } catch (RuntimeException | Error e) {
       local.fail(e);
       stopNodes();
@@ -266,7 +274,8 @@ final class CoordinatedAttempt implements BatchSource {
             });
     Collections.sort(coreNanos);
     // The readers of a split shard have unequal shares.
-    boolean isComparable = isComplete && program.layout().splitShards().readers().isEmpty();
+    boolean isComparable =
+        isComplete && program.options().layout().splitShards().readers().isEmpty();
     return new QueryUsage(
         isComplete,
         prepared.cachePlan().getHitCount() > 0,
@@ -283,7 +292,7 @@ final class CoordinatedAttempt implements BatchSource {
     isClosed = true;
     latencyNanos = local.getAgeNanos();
     boolean hasSucceeded = isComplete && local.getFailure() == null;
-    selector.addLoad(program.layout(), -1);
+    selector.addLoad(program.options().layout(), -1);
     local.stop();
     if (!hasSucceeded) {
       stopNodes();
@@ -311,15 +320,16 @@ final class CoordinatedAttempt implements BatchSource {
     return root.readBatch();
   }
 
-  private void startNode(int nodeId, byte[] encodedProgram) {
-    AttemptStart start =
-        new AttemptStart(
+  private void startNode(int nodeId, PlanTemplate template, byte[] encodedInvocation) {
+    PlanSender.Request start =
+        new PlanSender.Request(
             attemptId,
-            encodedProgram,
+            template,
+            encodedInvocation,
             prepared.request().getReadTokens(prepared.schedule().getShardIds(nodeId)));
     var _ =
-        transport
-            .call(nodeId, AttemptStart.ENDPOINT, start, null, local.getCounters())
+        planSender
+            .sendRequest(nodeId, AttemptStart.ENDPOINT, start, null, local.getCounters())
             .whenComplete((report, failure) -> handleReport(nodeId, report, failure));
   }
 

@@ -2,15 +2,16 @@ package dev.convoy.distributed.coordinator;
 
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.FetchKeys;
+import dev.convoy.distributed.schedule.KeyValues;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.worker.AttemptStart;
 import dev.convoy.distributed.worker.FetchService;
+import dev.convoy.distributed.worker.Invocation;
 import dev.convoy.distributed.worker.NodeAttempt;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.OperatorProfile;
-import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.template.PlanInstance;
 import dev.convoy.transport.Transport;
-import dev.convoy.types.io.RecordCodec;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,8 @@ final class FetchRequests {
   private final Transport transport;
   private final ReplicaSelector selector;
   private final NodeAttempt local;
-  private final AttemptStart.Program program;
+  private final PlanSender sender;
+  private final AttemptStart.Options options;
   private final QueryRequest query;
   private final LongAdder cpuNanos = new LongAdder();
 
@@ -32,22 +34,27 @@ final class FetchRequests {
       int nodeId, List<Integer> shardIds, CompletableFuture<Optional<List<byte[]>>> batches) {}
 
   FetchRequests(
-      FetchTimeout timeout,
+      QueryCoordinator coordinator,
       Transport transport,
       ReplicaSelector selector,
       NodeAttempt local,
-      AttemptStart.Program program,
+      AttemptStart.Options options,
       QueryRequest query) {
-    this.timeout = timeout;
+    timeout = coordinator.getFetchTimeout();
+    sender = coordinator.getPlanSender();
     this.transport = transport;
     this.selector = selector;
     this.local = local;
-    this.program = program;
+    this.options = options;
     this.query = query;
   }
 
   /** Asks few nodes for {@code shardIds}. A shard without a healthy replica is in no request. */
   List<Request> sendRequests(Exchange fetch, FetchKeys keys, List<Integer> shardIds) {
+    if (shardIds.isEmpty()) {
+      return List.of();
+    }
+    PlanInstance input = query.getFetchInput(fetch);
     return selector.selectFewestNodes(shardIds, query.replicaNodeIds()).entrySet().stream()
         .map(
             entry ->
@@ -56,7 +63,8 @@ final class FetchRequests {
                     entry.getValue(),
                     sendRequest(
                         fetch,
-                        keys.restrictInput(entry.getValue()),
+                        input,
+                        keys.selectValues(entry.getValue()),
                         entry.getKey(),
                         entry.getValue())))
         .toList();
@@ -68,16 +76,18 @@ final class FetchRequests {
   }
 
   private CompletableFuture<Optional<List<byte[]>>> sendRequest(
-      Exchange fetch, PlanNode input, int nodeId, List<Integer> shardIds) {
-    AttemptStart start =
-        new AttemptStart(
+      Exchange fetch, PlanInstance input, KeyValues keys, int nodeId, List<Integer> shardIds) {
+    PlanSender.Request start =
+        new PlanSender.Request(
             ThreadLocalRandom.current().nextLong(),
-            RecordCodec.encodeSharing(program.withRoot(input)),
+            input.template(),
+            Invocation.createFetch(input.arguments(), keys, options).encode(),
             query.getReadTokens(shardIds));
     long startNanos = System.nanoTime();
     CompletableFuture<Optional<List<byte[]>>> batches =
-        transport
-            .call(nodeId, FetchService.ENDPOINT, start, timeout.getTimeout(), local.getCounters())
+        sender
+            .sendRequest(
+                nodeId, FetchService.ENDPOINT, start, timeout.getTimeout(), local.getCounters())
             .handle(
                 (reply, _) -> {
                   timeout.recordLatency(System.nanoTime() - startNanos);

@@ -10,6 +10,7 @@ import dev.convoy.distributed.scheduler.NodeScheduler;
 import dev.convoy.distributed.scheduler.QueryLease;
 import dev.convoy.distributed.worker.AttemptRegistry;
 import dev.convoy.distributed.worker.AttemptStatus;
+import dev.convoy.distributed.worker.TemplateCache;
 import dev.convoy.runtime.NodeClock;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
@@ -50,6 +51,7 @@ public final class QueryCoordinator implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("query-timer").factory());
   private final FetchTimeout fetchTimeout = new FetchTimeout();
+  private final PlanSender planSender;
   private long tickCount;
 
   /** Registers the query endpoints with {@code transport}. */
@@ -69,6 +71,7 @@ public final class QueryCoordinator implements AutoCloseable {
     this.transport = transport;
     this.resources = resources;
     this.shardOpener = shardOpener;
+    planSender = new PlanSender(transport);
     registry = new AttemptRegistry(transport, resources, shardOpener);
     selector = new ReplicaSelector(transport, resources, clock);
     subplanCache =
@@ -169,6 +172,14 @@ public final class QueryCoordinator implements AutoCloseable {
   /** As {@link ShardOpener#openShard}, but never throws. */
   CompletableFuture<TableReader> openShard(int shardId, byte[] readToken) {
     return CompletableFuture.allOf().thenCompose(_ -> shardOpener.openShard(shardId, readToken));
+  }
+
+  PlanSender getPlanSender() {
+    return planSender;
+  }
+
+  TemplateCache getTemplates() {
+    return registry.getTemplates();
   }
 
   FetchTimeout getFetchTimeout() {

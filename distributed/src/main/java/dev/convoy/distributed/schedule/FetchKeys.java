@@ -8,16 +8,12 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.KeyRestrictions;
 import dev.convoy.plan.node.Exchange;
-import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.plan.node.TopNPerKey;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.types.vector.ShardFunction;
@@ -99,13 +95,18 @@ public final class FetchKeys {
    * filters in its filter.
    */
   public PlanNode restrictInput(List<Integer> shardIds) {
+    return selectValues(shardIds).restrictInput(fetch.input());
+  }
+
+  /** Returns the values of the runtime filters, without the shard keys of other shards. */
+  public KeyValues selectValues(List<Integer> shardIds) {
     Map<Column, Set<Constant>> values = new LinkedHashMap<>(valuesByColumn);
     if (values.containsKey(shardKey)) {
       Set<Constant> keys = new LinkedHashSet<>();
       shardIds.forEach(shardId -> keys.addAll(requireNonNull(keysByShard.get(shardId))));
       values.put(shardKey, keys);
     }
-    return restrictNode(fetch.input(), values);
+    return new KeyValues(values);
   }
 
   private static Scan findScan(PlanNode node) {
@@ -143,33 +144,5 @@ public final class FetchKeys {
       shardIds.forEach(
           shardId -> keysByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(key));
     }
-  }
-
-  private PlanNode restrictNode(PlanNode node, Map<Column, Set<Constant>> values) {
-    if (node instanceof Scan) {
-      List<Expression> conjuncts = new ArrayList<>();
-      values.forEach(
-          (column, constants) -> conjuncts.add(new InList(column, List.copyOf(constants))));
-      conjuncts.add(scan.filter());
-      return new Scan(
-          scan.table(),
-          scan.columns(),
-          scan.ordinals(),
-          scan.outputCount(),
-          Expressions.createConjunction(conjuncts),
-          List.of());
-    }
-    PlanNode input = restrictNode(node.getInputs().getFirst(), values);
-    // With one key, a limit returns the same rows, and lets the scan skip those beyond the best so
-    // far.
-    return node instanceof TopNPerKey top
-            && top.keys().stream().allMatch(key -> values.getOrDefault(key, Set.of()).size() == 1)
-        ? new Limit(
-            input,
-            top.order(),
-            new Constant(SqlType.BIGINT, top.count()),
-            new Constant(SqlType.BIGINT, null),
-            false)
-        : node.withInputs(List.of(input));
   }
 }

@@ -1,7 +1,10 @@
 package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.PhysicalPlan;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.template.PlanInstance;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import java.util.Collection;
@@ -10,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query to run.
  *
+ * @param instance the template and the arguments of {@code plan}, if they are known
  * @param costMillis the estimated duration of {@code plan}
  * @param prefersFixedReplicas whether the aggregates that a replica has cached matter more than its
  *     load
@@ -29,6 +34,7 @@ import java.util.function.IntFunction;
  */
 public record QueryRequest(
     PhysicalPlan plan,
+    @Nullable PlanInstance instance,
     Replanner replanner,
     double costMillis,
     boolean prefersFixedReplicas,
@@ -71,6 +77,17 @@ public record QueryRequest(
     return tokens;
   }
 
+  /** Returns the instance for {@code root}: that of the plan, or a rewritten form of it. */
+  @SuppressWarnings("ReferenceEquality")
+  public PlanInstance getInstance(PlanNode root) {
+    return instance != null && instance.root() == root ? instance : PlanInstance.extract(root);
+  }
+
+  /** Returns the instance for the input of {@code fetch}, an exchange of the plan. */
+  public PlanInstance getFetchInput(Exchange fetch) {
+    return instance != null ? instance.getFetchInput(fetch) : PlanInstance.extract(fetch.input());
+  }
+
   public QueryRequest withPlan(PhysicalPlan newPlan) {
     return withPlan(newPlan, costMillis, mayBeRefused);
   }
@@ -84,6 +101,7 @@ public record QueryRequest(
       PhysicalPlan newPlan, double newCostMillis, boolean newMayBeRefused) {
     return new QueryRequest(
         newPlan,
+        null,
         replanner,
         newCostMillis,
         prefersFixedReplicas,

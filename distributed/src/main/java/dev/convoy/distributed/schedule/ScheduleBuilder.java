@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
 
 /** Derives schedules, and the limit on their round trips, from a plan and a topology. No I/O. */
 public final class ScheduleBuilder {
+  // A node that has evicted the template gets its request again.
+  private static final long MAX_TRIPS_PER_REQUEST = 2;
+
   private ScheduleBuilder() {}
 
   public static QuerySchedule buildSchedule(PlanNode root, WorkerLayout layout) {
@@ -122,11 +125,12 @@ public final class ScheduleBuilder {
     for (Exchange fetch : request.plan().listFetches()) {
       // Each shard may need a fetch request, and then the request and the stream of a query.
       streamCount +=
-          3L * new FetchKeys(fetch, _ -> null, request.shardCount()).getShardIds().size();
+          (2L * MAX_TRIPS_PER_REQUEST + 1)
+              * new FetchKeys(fetch, _ -> null, request.shardCount()).getShardIds().size();
     }
     int schedulerCount = topology.usesSharedScheduler() || request.usesSubplanCache() ? 1 : 0;
     int checkCount = request.usesSubplanCache() ? nodeCount : 0;
-    return streamCount + schedulerCount + checkCount + nodeCount;
+    return streamCount + schedulerCount + checkCount + MAX_TRIPS_PER_REQUEST * nodeCount;
   }
 
   private static List<Integer> listSplitShardIds(PlanNode root, QueryTopology topology) {

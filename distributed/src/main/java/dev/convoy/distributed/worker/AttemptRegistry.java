@@ -9,9 +9,9 @@ import dev.convoy.distributed.schedule.ShardOpener;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +40,7 @@ public final class AttemptRegistry {
   private final NodeResources resources;
   private final ShardOpener shardOpener;
   private final NodeCache cache;
+  private final TemplateCache templates = new TemplateCache(HeapShare.PLAN_TEMPLATES.getBytes());
   private final Map<Long, Slot> slots = new ConcurrentHashMap<>();
   private final Set<NodeAttempt> running = ConcurrentHashMap.newKeySet();
 
@@ -87,9 +88,9 @@ public final class AttemptRegistry {
         new NodeAttempt(
             attemptId, program, virtualTables, reportListener, transport, resources, cache);
     // Without an exchange no message can arrive.
-    Slot slot = program.layout().workers().isEmpty() ? new Slot() : getSlot(attemptId);
+    Slot slot = program.options().layout().workers().isEmpty() ? new Slot() : getSlot(attemptId);
     running.add(attempt);
-    startedCount.add(program.isWarmUp() ? 0 : 1);
+    startedCount.add(program.options().isWarmUp() ? 0 : 1);
     slot.attach(attempt);
     var _ =
         attempt
@@ -105,6 +106,10 @@ public final class AttemptRegistry {
 
   public NodeCache getCache() {
     return cache;
+  }
+
+  public TemplateCache getTemplates() {
+    return templates;
   }
 
   public long getStartedCount() {
@@ -147,10 +152,7 @@ public final class AttemptRegistry {
 
   private NodeAttempt startRemote(AttemptStart start) {
     NodeAttempt attempt =
-        startForPeer(
-            start.attemptId(),
-            RecordCodec.decode(start.encodedProgram(), AttemptStart.Program.class),
-            start.readTokens());
+        startForPeer(start.attemptId(), templates.loadProgram(start), start.readTokens());
     attempt.release();
     return attempt;
   }

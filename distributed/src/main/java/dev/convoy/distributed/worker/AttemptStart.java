@@ -5,6 +5,7 @@ import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.template.PlanDigest;
 import dev.convoy.runtime.QueryPriority;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -12,20 +13,29 @@ import dev.convoy.types.Tag;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The one request that a node gets for an attempt; its reply is the node's report. {@code
- * readTokens} is keyed by shard.
+ * The request that a node gets for an attempt; its reply is the node's report. {@code readTokens}
+ * is keyed by shard.
+ *
+ * @param encodedTemplate null if the node is expected to have the template with {@code digest}
  */
 @Tag("AttemptStart")
-public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> readTokens) {
+public record AttemptStart(
+    long attemptId,
+    PlanDigest digest,
+    byte @Nullable [] encodedTemplate,
+    byte[] encodedInvocation,
+    Map<Integer, byte[]> readTokens) {
   public static final Endpoint<AttemptStart, NodeReport> ENDPOINT =
       new Endpoint<>("query.start", TrafficClass.INTERACTIVE, AttemptStart.class, NodeReport.class);
 
-  /** The part that is equal for all nodes, and is encoded once. */
-  public record Program(
-      PlanNode root,
-      List<PartitionDirective> directives,
+  /** What a node runs. {@code root} has no parameters. */
+  public record Program(PlanNode root, List<PartitionDirective> directives, Options options) {}
+
+  /** How one attempt runs its plan. */
+  public record Options(
       List<ExchangeLimit> limits,
       WorkerLayout layout,
       ForwardingPolicy forwarding,
@@ -37,10 +47,8 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
       boolean isProfiled,
       boolean isWarmUp,
       boolean isShort) {
-    public Program withRoot(PlanNode newRoot) {
-      return new Program(
-          newRoot,
-          List.of(),
+    public Options withoutLimits() {
+      return new Options(
           List.of(),
           layout,
           forwarding,

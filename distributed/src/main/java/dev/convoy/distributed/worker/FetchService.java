@@ -9,7 +9,6 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * rows, takes long or fails; the coordinator then runs a query.
  */
 public final class FetchService {
-  /** The root of the request's program is the input of the fetch, and its layout has no worker. */
+  /** The request's template is the input of the fetch, and its layout has no worker. */
   public static final Endpoint<AttemptStart, Reply> ENDPOINT =
       new Endpoint<>("query.fetch", TrafficClass.INTERACTIVE, AttemptStart.class, Reply.class);
 
@@ -47,8 +46,7 @@ public final class FetchService {
 
   /** Blocks. */
   Reply serveRequest(AttemptStart request) {
-    AttemptStart.Program program =
-        RecordCodec.decode(request.encodedProgram(), AttemptStart.Program.class);
+    AttemptStart.Program program = registry.getTemplates().loadProgram(request);
     NodeAttempt attempt = registry.startForPeer(request.attemptId(), program, Map.of());
 
     List<byte[]> batches = null;

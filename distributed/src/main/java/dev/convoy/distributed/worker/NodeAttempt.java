@@ -88,14 +88,14 @@ public final class NodeAttempt {
     nodeId = transport.getLocalNodeId();
     coreCount = node.getCoreCount();
     fragments = Fragment.collectFragments(program.root());
-    resources = node.openQuery(program.memoryLimitBytes(), program.priority());
+    resources = node.openQuery(program.options().memoryLimitBytes(), program.options().priority());
     footprints = new TaskFootprints(node);
     NodeExchanges exchanges =
         new NodeExchanges(
             attemptId,
             fragments,
-            program.layout(),
-            program.forwarding(),
+            program.options().layout(),
+            program.options().forwarding(),
             resources,
             transport,
             counters);
@@ -106,11 +106,11 @@ public final class NodeAttempt {
             program,
             exchanges,
             spoolDefinitions,
-            new ShardScans(program.layout(), program.evaluationContext()),
+            new ShardScans(program.options().layout(), program.options().evaluationContext()),
             virtualTables,
             new ConcurrentHashMap<>(),
-            program.isCacheEnabled() && !program.isProfiled() ? cache : null,
-            program.isProfiled() ? new PlanProfiler(program.root()) : null);
+            program.options().isCacheEnabled() && !program.options().isProfiled() ? cache : null,
+            program.options().isProfiled() ? new PlanProfiler(program.root()) : null);
   }
 
   public QueryResources getResources() {
@@ -146,7 +146,7 @@ public final class NodeAttempt {
 
   public BatchSource createRoot(
       TaskContext task, BiFunction<Exchange, OperatorContext, BatchSource> fetcher) {
-    int workerIndex = state.program().layout().getCoordinatorIndex();
+    int workerIndex = state.getOptions().layout().getCoordinatorIndex();
     WorkerState worker = getWorker(workerIndex);
     worker.setFetcher(
         (fetch, context) ->
@@ -169,9 +169,9 @@ public final class NodeAttempt {
         new WorkerLayout(
             List.of(new WorkerLayout.Worker(nodeId, List.copyOf(readersByShard.keySet()))),
             nodeId,
-            state.program().layout().shardCount(),
+            state.getOptions().layout().shardCount(),
             0);
-    ShardScans shards = new ShardScans(layout, state.program().evaluationContext());
+    ShardScans shards = new ShardScans(layout, state.getOptions().evaluationContext());
     readersByShard.forEach(shards::addReader);
     PlanProfiler profiler = state.profiler();
     if (profiler != null) {
@@ -200,7 +200,7 @@ public final class NodeAttempt {
 
   /** Returns the number of chunks that have arrived for the root fragment. */
   public long countRootChunks() {
-    return state.exchanges().countArrivedChunks(state.program().layout().getCoordinatorIndex());
+    return state.exchanges().countArrivedChunks(state.getOptions().layout().getCoordinatorIndex());
   }
 
   AttemptStatus.State getState() {
@@ -253,7 +253,7 @@ public final class NodeAttempt {
   }
 
   public int getCoordinatorNodeId() {
-    return state.program().layout().coordinatorNodeId();
+    return state.getOptions().layout().coordinatorNodeId();
   }
 
   public void fail(Throwable cause) {
@@ -374,10 +374,10 @@ public final class NodeAttempt {
   }
 
   private void startTasks(Placement placement, BiConsumer<Integer, TaskContext> body) {
-    for (int workerIndex : state.program().layout().getWorkerIndexes(placement, nodeId)) {
+    for (int workerIndex : state.getOptions().layout().getWorkerIndexes(placement, nodeId)) {
       holderCount.incrementAndGet();
       TaskContext task = resources.createTask();
-      if (placement instanceof Placement.Coordinator || state.program().isShort()) {
+      if (placement instanceof Placement.Coordinator || state.getOptions().isShort()) {
         task.markUrgent();
       }
       task.startThread(() -> runTask(task, () -> body.accept(workerIndex, task)));

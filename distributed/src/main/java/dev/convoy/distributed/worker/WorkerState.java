@@ -98,6 +98,10 @@ final class WorkerState {
       Map<Object, CompletableFuture<Object>> values,
       @Nullable NodeCache cache,
       @Nullable PlanProfiler profiler) {
+    AttemptStart.Options getOptions() {
+      return program.options();
+    }
+
     NodeState withShards(ShardScans newShards) {
       return new NodeState(
           program, exchanges, spoolDefinitions, newShards, virtualTables, values, cache, profiler);
@@ -150,7 +154,7 @@ final class WorkerState {
     return monitorRows(
         createOperator(exchange.input(), context),
         exchange,
-        node.program().layout().getWorkerIndexes(exchange.source()).length,
+        node.getOptions().layout().getWorkerIndexes(exchange.source()).length,
         context,
         reporter);
   }
@@ -162,7 +166,7 @@ final class WorkerState {
       int senderCount,
       OperatorContext context,
       Consumer<ExchangeObservation> reporter) {
-    for (ExchangeLimit limit : node.program().limits()) {
+    for (ExchangeLimit limit : node.getOptions().limits()) {
       if (limit.exchangeId() == exchange.exchangeId()) {
         return new ExchangeMonitor(
             input, exchange, limit, senderCount, context::hasUniqueKeys, reporter);
@@ -189,7 +193,7 @@ final class WorkerState {
 
   private OperatorContext createContext(TaskContext task) {
     return new OperatorContext(
-        task, node.program().evaluationContext(), node.values(), runtimeFilters);
+        task, node.getOptions().evaluationContext(), node.values(), runtimeFilters);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -205,7 +209,7 @@ final class WorkerState {
             directive.openOperator(
                 () -> translateNode(plan, context),
                 workerIndex,
-                node.program().layout(),
+                node.getOptions().layout(),
                 requireNonNull(node.cache()),
                 context),
             context);
@@ -260,8 +264,8 @@ final class WorkerState {
                   slices,
                   createOperator(slices.input(), context),
                   new SliceOwners(
-                      node.program().layout().getBucketReceivers(new Placement.AllWorkers()),
-                      node.program().layout().shardCount()),
+                      node.getOptions().layout().getBucketReceivers(new Placement.AllWorkers()),
+                      node.getOptions().layout().shardCount()),
                   workerIndex,
                   context);
           case Window window ->
@@ -328,7 +332,7 @@ final class WorkerState {
 
   private BatchSource createAggregate(Aggregate aggregate, OperatorContext context) {
     SummarizedAggregation summarized =
-        node.program().usesSummaries() && TopKeyBound.tryCreate(aggregate) == null
+        node.getOptions().usesSummaries() && TopKeyBound.tryCreate(aggregate) == null
             ? SummarizedAggregation.tryRewrite(aggregate, plan -> !isCached(plan))
             : null;
     return summarized == null

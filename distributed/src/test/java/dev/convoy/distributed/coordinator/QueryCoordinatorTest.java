@@ -14,8 +14,12 @@ import dev.convoy.distributed.schedule.ScheduleBuilder;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.StragglerPolicy;
 import dev.convoy.distributed.worker.AttemptStatus;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.ExchangeLimit;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
@@ -24,6 +28,7 @@ import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,11 +92,16 @@ class QueryCoordinatorTest {
 
   @Test
   void oneExtraRequestExceedsRoundTripBound() {
+    cluster.setReplicaCount(1);
     QueryRequest wide = createRequest(cluster, REPARTITION, false, StragglerPolicy.RETRY);
-    long expected = 1 + SHARD_COUNT + SHARD_COUNT * 4 + 4;
+    long expected = 1 + 2 * SHARD_COUNT + SHARD_COUNT * 4 + 4;
     assertThat(ScheduleBuilder.computeRoundTripBound(wide, QueryTopology.of(wide)))
         .isEqualTo(expected);
-    assertThat(cluster.runQuery(0, wide).roundTripCount()).isEqualTo(expected);
+    assertThat(cluster.runQuery(0, wide).roundTripCount()).isEqualTo(expected - SHARD_COUNT);
+    cluster.runQuery(2, wide);
+    cluster.evictTemplates();
+    assertThat(cluster.runQuery(2, wide).roundTripCount()).isEqualTo(expected);
+    cluster.evictTemplates();
 
     AtomicBoolean isPlanted = new AtomicBoolean();
     network.setStreamListener(
@@ -112,6 +122,31 @@ class QueryCoordinatorTest {
   }
 
   @Test
+  void sendsTheTemplateOnlyToNodesThatLackIt() {
+    cluster.setReplicaCount(1);
+    assertThat(countStartRequests(1)).isEqualTo(SHARD_COUNT);
+    // Only a request without the template, and for the same digest, can miss.
+    cluster.evictTemplates();
+    assertThat(countStartRequests(2)).isEqualTo(2 * SHARD_COUNT);
+    cluster.evictTemplates();
+    assertThat(countStartRequests(3)).isEqualTo(SHARD_COUNT);
+  }
+
+  /** Runs a query whose worker selects all rows by comparing them with {@code bound}. */
+  private long countStartRequests(long bound) {
+    PlanNode filter =
+        new Filter(
+            SCAN,
+            new Comparison(
+                ComparisonOperator.GREATER, VALUE, new Constant(SqlType.BIGINT, -bound)));
+    PlanNode gather = new Exchange(1, filter, new Placement.AllWorkers(), new Routing.Broadcast());
+    QueryStatistics statistics =
+        cluster.runQuery(0, createRequest(cluster, gather, false, StragglerPolicy.RETRY));
+    assertThat(statistics.attemptCount()).isEqualTo(1);
+    return network.takeMessageCounts().get("query.start");
+  }
+
+  @Test
   void countsRoundTripsOfFailedAttempt() {
     AtomicBoolean hasFailed = new AtomicBoolean();
     cluster.setShardOpenListener(
@@ -122,8 +157,8 @@ class QueryCoordinatorTest {
         });
     QueryStatistics statistics = cluster.runQuery(0, request);
     assertThat(statistics.attemptCount()).isEqualTo(2);
-    assertThat(statistics.roundTripBound()).isEqualTo(1 + 2 * SHARD_COUNT);
-    assertThat(statistics.roundTripCount()).isEqualTo(2 * statistics.roundTripBound());
+    assertThat(statistics.roundTripBound()).isEqualTo(1 + 3 * SHARD_COUNT);
+    assertThat(statistics.roundTripCount()).isEqualTo(2 * (1 + 2 * SHARD_COUNT));
   }
 
   @Test

@@ -60,6 +60,7 @@ final class SimulatedCluster {
   private final List<QueryCoordinator> nodes = new ArrayList<>();
   private volatile IntConsumer shardOpenListener = _ -> {};
   private volatile int rowCount = 1;
+  private int replicaCount = 3;
   private double costMillis = 100;
   private ForwardingPolicy forwarding = ForwardingPolicy.NONE;
 
@@ -106,6 +107,15 @@ final class SimulatedCluster {
     rowCount = count;
   }
 
+  /** Makes queries use only the first {@code count} replicas of each shard. */
+  void setReplicaCount(int count) {
+    replicaCount = count;
+  }
+
+  void evictTemplates() {
+    nodes.forEach(node -> node.getTemplates().evictAll());
+  }
+
   void setCostMillis(double costMillis) {
     this.costMillis = costMillis;
   }
@@ -124,11 +134,13 @@ final class SimulatedCluster {
       PhysicalPlan plan, Replanner replanner, boolean isCacheEnabled, StragglerPolicy policy) {
     return new QueryRequest(
         plan,
+        null,
         replanner,
         costMillis,
         false,
         shardCount,
-        shardId -> List.of(3 * shardId + 1, 3 * shardId + 2, 3 * shardId + 3),
+        shardId ->
+            List.of(3 * shardId + 1, 3 * shardId + 2, 3 * shardId + 3).subList(0, replicaCount),
         _ -> new byte[0],
         _ -> new Batch(0),
         EvaluationContext.DEFAULT,

@@ -287,17 +287,18 @@ class AttemptRegistryTest {
     return new AttemptStart.Program(
         root,
         List.of(),
-        List.of(),
-        new WorkerLayout(workers, 0, 1, 0),
-        forwarding,
-        QueryPriority.createDefault(),
-        EvaluationContext.DEFAULT,
-        16 << 20,
-        false,
-        true,
-        false,
-        false,
-        false);
+        new AttemptStart.Options(
+            List.of(),
+            new WorkerLayout(workers, 0, 1, 0),
+            forwarding,
+            QueryPriority.createDefault(),
+            EvaluationContext.DEFAULT,
+            16 << 20,
+            false,
+            true,
+            false,
+            false,
+            false));
   }
 
   private static void checkPeersUntil(

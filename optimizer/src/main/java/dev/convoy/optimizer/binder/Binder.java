@@ -89,8 +89,7 @@ public final class Binder {
   /**
    * Binds a statement under the {@code policies} of a role, whose privileges {@code readListener}
    * checks. A parameter of type UNKNOWN holds text, and gets its type from its context as a quoted
-   * literal does. A parameter may also be one of the {@link
-   * dev.convoy.plan.expression.Placeholders}.
+   * literal does. A parameter may also be a {@link dev.convoy.plan.expression.Parameter}.
    */
   public BoundStatement bind(
       Statement.Bindable statement,

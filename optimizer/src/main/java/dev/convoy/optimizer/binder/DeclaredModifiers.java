@@ -13,6 +13,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
@@ -76,7 +77,8 @@ final class DeclaredModifiers {
                     isDeclaredOperand(operands.getFirst());
                 default -> false;
               };
-          case Constant _, Comparison _, And _, Or _, Not _, IsNull _, InList _ -> false;
+          case Constant _, Parameter _, Comparison _, And _, Or _, Not _, IsNull _, InList _ ->
+              false;
         };
   }
 

@@ -12,6 +12,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CoercionContext;
@@ -43,7 +44,7 @@ final class KnownCasts {
 
   private static boolean canHideCast(Expression part, Cast key) {
     return switch (part) {
-      case Column _, Coalesce _, IsNull _, Not _, And _, Or _ -> false;
+      case Column _, Parameter _, Coalesce _, IsNull _, Not _, And _, Or _ -> false;
       // PostgreSQL simplifies coalesce(NULL, n) to n.
       case Constant constant -> constant.value() == null;
       // A cast with a modifier is two casts in PostgreSQL.

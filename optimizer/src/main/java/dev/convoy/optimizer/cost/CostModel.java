@@ -6,6 +6,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.function.TypeCoercion;
@@ -245,7 +246,9 @@ public final class CostModel {
   }
 
   public static double getExpressionWork(Expression expression, double rowCount) {
-    if (expression instanceof Column || expression instanceof Constant) {
+    if (expression instanceof Column
+        || expression instanceof Constant
+        || expression instanceof Parameter) {
       return 0;
     }
     double work =

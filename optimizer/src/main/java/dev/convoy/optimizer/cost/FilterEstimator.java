@@ -17,7 +17,8 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
-import dev.convoy.plan.expression.Placeholders;
+import dev.convoy.plan.expression.Parameter;
+import dev.convoy.plan.template.ParameterValues;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,11 +61,11 @@ public final class FilterEstimator {
   }
 
   /** Returns the estimate for the rows of {@code input} that satisfy {@code conjuncts}. */
-  public static RelationEstimate estimateFilter(
-      RelationEstimate input, List<Expression> conjuncts) {
-    if (conjuncts.isEmpty()) {
+  public static RelationEstimate estimateFilter(RelationEstimate input, List<Expression> filter) {
+    if (filter.isEmpty()) {
       return input;
     }
+    List<Expression> conjuncts = ParameterValues.bindSamples(filter);
     FilterEstimator estimator = new FilterEstimator(input, conjuncts);
     NewRowsEstimator corrector = NewRowsEstimator.create(input, conjuncts);
     if (corrector != null) {
@@ -99,7 +100,8 @@ public final class FilterEstimator {
     return new RelationEstimate(sample.rowCount(), columns);
   }
 
-  public static double estimateSelectivity(RelationEstimate input, List<Expression> conjuncts) {
+  public static double estimateSelectivity(RelationEstimate input, List<Expression> filter) {
+    List<Expression> conjuncts = ParameterValues.bindSamples(filter);
     NewRowsEstimator corrector = NewRowsEstimator.create(input, conjuncts);
     if (corrector == null) {
       return estimateFromAnalysis(input, conjuncts);
@@ -137,7 +139,7 @@ public final class FilterEstimator {
           operator == ComparisonOperator.EQUAL || value.value() instanceof Number;
       case Comparison(var operator, Constant value, Column column) ->
           isDescribedByStatistics(new Comparison(operator, column, value));
-      case Comparison(_, Column _, Expression value) -> Placeholders.isPlaceholder(value);
+      case Comparison(_, Column _, Parameter _) -> true;
       case InList(Column _, _), IsNull(Column _), Not(IsNull(Column _)) -> true;
       default -> false;
     };
@@ -183,7 +185,7 @@ public final class FilterEstimator {
           when operands.equals(List.of(operands.getFirst(), Constant.FALSE)) ->
           estimateOperand(operands.getFirst());
       case Coalesce _ when ExpressionFailures.isTrueUnlessRaising(conjunct) -> 1;
-      case Column _, Cast _, Case _, Coalesce _ -> UNKNOWN_SELECTIVITY;
+      case Column _, Parameter _, Cast _, Case _, Coalesce _ -> UNKNOWN_SELECTIVITY;
     };
   }
 
@@ -192,7 +194,7 @@ public final class FilterEstimator {
       case EQUAL, NOT_DISTINCT, IDENTICAL ->
           right instanceof Constant constant
               ? applyValues(left, List.of(constant))
-              : Placeholders.isPlaceholder(right)
+              : right instanceof Parameter
                   ? applyValues(left, List.of(new Constant(right.type(), null)))
                   : estimateEquality(left, right);
       case NOT_EQUAL ->

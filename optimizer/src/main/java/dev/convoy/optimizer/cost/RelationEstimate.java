@@ -5,6 +5,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Parameter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -67,7 +68,7 @@ public record RelationEstimate(
     if (expression instanceof Column column) {
       return getColumn(column);
     }
-    if (expression instanceof Constant) {
+    if (expression instanceof Constant || expression instanceof Parameter) {
       return ColumnEstimate.createUniform(expression.type(), 1).withByteCount(CONSTANT_BYTE_COUNT);
     }
     if (Expressions.isVolatile(expression)) {

@@ -6,7 +6,7 @@ import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.Placeholders;
+import dev.convoy.plan.template.ParameterValues;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.BatchCodec;
@@ -38,12 +38,7 @@ final class SampleEstimator {
             .allMatch(statistics -> statistics != null && statistics.sample().length > 0)
         && !Expressions.isVolatile(predicate)
         && !ExpressionFailures.canRaise(predicate)
-        && !hasPlaceholder(predicate);
-  }
-
-  private static boolean hasPlaceholder(Expression expression) {
-    return Placeholders.isPlaceholder(expression)
-        || expression.getOperands().stream().anyMatch(SampleEstimator::hasPlaceholder);
+        && !ParameterValues.hasParameter(predicate);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
@@ -70,7 +71,7 @@ final class ValueCounts {
   static double estimateMaxCount(Expression expression, RelationEstimate input) {
     double count =
         switch (expression) {
-          case Constant _ -> 1;
+          case Constant _, Parameter _ -> 1;
           case Column column -> input.getColumn(column).distinctCount();
           case Coalesce coalesce ->
               coalesce.operands().stream()
@@ -177,7 +178,7 @@ final class ValueCounts {
    */
   private static double getSpan(Expression value, RelationEstimate input) {
     return switch (value) {
-      case Constant _ -> 0;
+      case Constant _, Parameter _ -> 0;
       case Column column -> input.getColumn(column).getSpan();
       case Cast cast -> getConvertedSpan(cast.operand(), cast.type(), input);
       case Call call when !call.arguments().isEmpty() -> getCallSpan(call, input);

@@ -14,10 +14,13 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.template.ParameterValues;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,9 +62,24 @@ public final class IndexMatcher {
   private final Map<Long, Match> matched = new HashMap<>();
   private final Map<Long, Set<Constant>> spreadKeys = new HashMap<>();
 
+  private final Set<IndexAssumption> assumptions = new LinkedHashSet<>();
+  private List<Constant> parameterValues = List.of();
+  private EvaluationContext context = EvaluationContext.DEFAULT;
+
   public IndexMatcher(Catalog catalog, boolean isEnabled) {
     this.catalog = catalog;
     this.isEnabled = isEnabled;
+  }
+
+  /** Matches partial indexes as if the parameters had {@code values}. */
+  public void assumeValues(List<Constant> values, EvaluationContext valueContext) {
+    parameterValues = values;
+    context = valueContext;
+  }
+
+  /** Returns what the matches so far have concluded from the values of {@link #assumeValues}. */
+  public List<IndexAssumption> getAssumptions() {
+    return List.copyOf(assumptions);
   }
 
   public boolean hasIndexes(TableDescriptor table) {
@@ -97,7 +115,7 @@ public final class IndexMatcher {
     for (IndexDescriptor index : catalog.getIndexes(scan.table().tableId())) {
       Expression predicate =
           isEnabled && index.predicateSql() != null ? bindPredicate(scan, index) : null;
-      if (predicate != null && Implication.isImplied(predicate, Expressions.getConjuncts(filter))) {
+      if (predicate != null && isImplied(predicate, Expressions.getConjuncts(filter))) {
         indexIds.add(index.storage().tableId());
       }
     }
@@ -129,6 +147,25 @@ public final class IndexMatcher {
             match.table().tableId(), match.index().tableOrdinals().get(ordinal));
   }
 
+  private boolean isImplied(Expression predicate, List<Expression> conjuncts) {
+    boolean isAlwaysImplied = Implication.isImplied(predicate, conjuncts);
+    if (isAlwaysImplied || parameterValues.isEmpty()) {
+      return isAlwaysImplied;
+    }
+    Set<Column> columns = Expressions.getColumns(predicate);
+    List<Expression> related =
+        conjuncts.stream()
+            .filter(conjunct -> !Collections.disjoint(Expressions.getColumns(conjunct), columns))
+            .toList();
+    if (related.stream().noneMatch(ParameterValues::hasParameter)) {
+      return false;
+    }
+    boolean isImplied =
+        IndexAssumption.testImplication(predicate, related, parameterValues, context);
+    assumptions.add(new IndexAssumption(predicate, related, isImplied));
+    return isImplied;
+  }
+
   private @Nullable Scan replaceScan(
       Scan scan, List<Expression> laterConjuncts, Set<Column> usedColumns, IndexDescriptor index) {
     Function<Column, Integer> findOrdinal =
@@ -145,8 +182,7 @@ public final class IndexMatcher {
     if (index.predicateSql() != null) {
       Expression predicate = bindPredicate(scan, index);
       if (predicate == null
-          || !Implication.isImplied(
-              predicate, ImmutableLists.concatenate(conjuncts, laterConjuncts))) {
+          || !isImplied(predicate, ImmutableLists.concatenate(conjuncts, laterConjuncts))) {
         return null;
       }
       conjuncts =

@@ -22,6 +22,7 @@ import dev.convoy.optimizer.rewrite.LogicalRewriter;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.ExchangeLimit;
@@ -63,6 +64,7 @@ public final class Optimizer {
   private final IndexMatcher indexes;
   private final EstimateCorrections corrections = new EstimateCorrections();
   private @Nullable Map<Long, SearchDecisions> decisionsByShape;
+  private List<Constant> parameterValues = List.of();
   private boolean hasCorrections;
 
   public Optimizer(
@@ -92,6 +94,20 @@ public final class Optimizer {
       OptimizerSettings settings,
       EvaluationContext context) {
     return new Optimizer(boundPlan, ids, catalog, settings, context).findPlan();
+  }
+
+  /**
+   * Lets searches use the partial indexes that apply if the parameters have {@code values}. Their
+   * plans may then run only with values that pass {@link #createGuards}.
+   */
+  public void assumeValues(List<Constant> values) {
+    parameterValues = values;
+    indexes.assumeValues(values, context);
+  }
+
+  /** Returns the guards for the plans found so far. */
+  public PlanGuards createGuards() {
+    return PlanGuards.create(plan, indexes.getAssumptions(), parameterValues, catalog, context);
   }
 
   /** Returns the cheapest plan under the statistics and the corrections so far. */

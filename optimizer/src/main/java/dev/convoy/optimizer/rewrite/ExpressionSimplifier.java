@@ -20,7 +20,7 @@ import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Nullability;
 import dev.convoy.plan.expression.Or;
-import dev.convoy.plan.expression.Placeholders;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.Cancellation;
@@ -154,7 +154,7 @@ public final class ExpressionSimplifier {
 
   private Expression simplifyNode(Expression node) {
     return switch (node) {
-      case Column _, Constant _ -> node;
+      case Column _, Constant _, Parameter _ -> node;
       case And _ -> simplifyJunction(node, Constant.TRUE, Constant.FALSE);
       case Or _ -> factorConjuncts(simplifyJunction(node, Constant.FALSE, Constant.TRUE));
       case Not not -> negate(not.operand());
@@ -185,8 +185,7 @@ public final class ExpressionSimplifier {
   private Expression simplifyComparison(Comparison original) {
     Comparison comparison =
         original.left() instanceof Constant
-                || (Placeholders.isPlaceholder(original.left())
-                    && original.right() instanceof Column)
+                || (original.left() instanceof Parameter && original.right() instanceof Column)
             ? Predicates.commute(original)
             : original;
     if (!(comparison.right() instanceof Constant constant)) {

@@ -5,7 +5,7 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.Placeholders;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
@@ -72,9 +72,8 @@ record OuterScope(
             if (free.contains(outer) && context.isComputable(inner, root)) {
               replacements.put(outer, inner);
             }
-          } else if (conjunct instanceof Comparison(var operator, Column column, Expression value)
+          } else if (conjunct instanceof Comparison(var operator, Column column, Parameter value)
               && operator == ComparisonOperator.EQUAL
-              && Placeholders.isPlaceholder(value)
               && column.type().equals(value.type())
               && isInterchangeable(column.type())
               && context.isComputable(column, root)) {

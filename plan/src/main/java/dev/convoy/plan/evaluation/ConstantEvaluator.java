@@ -8,7 +8,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
-import dev.convoy.plan.expression.Placeholders;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
@@ -79,7 +79,7 @@ public final class ConstantEvaluator {
   static Expression foldNode(Expression node, EvaluationContext context) {
     if (node instanceof Constant
         || node instanceof Column
-        || Placeholders.isPlaceholder(node)
+        || node instanceof Parameter
         || (node instanceof Call call && call.function().isVolatile())) {
       return node;
     }

@@ -13,7 +13,10 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.FunctionKernel;
@@ -111,6 +114,10 @@ public final class ExpressionCompiler {
             ConstantVector.of(constant.type(), constant.value(), 1).getSingleRow();
         yield batch -> new ConstantVector(singleRow, batch.getRowCount());
       }
+      case Parameter parameter ->
+          throw new SqlException(
+              SqlState.UNDEFINED_PARAMETER,
+              "parameter $" + (parameter.index() + 1) + " has no argument");
       case Call call when DeferredErrors.isApplicable(call) -> DeferredErrors.compile(call, this);
       case Call call when SetChecks.isCheck(call) -> SetChecks.compile(call, this, context);
       case Call call ->

@@ -14,6 +14,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.expression.Parameter;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
 import java.math.BigDecimal;
@@ -47,6 +48,7 @@ public final class ExpressionFormatter {
     return switch (expression) {
       case Column column -> columnNames.apply(column);
       case Constant constant -> hidesConstants ? "?" : formatConstant(constant);
+      case Parameter parameter -> "$" + (parameter.index() + 1);
       case Call call when !isOperator(call) ->
           call.function().name() + "(" + formatList(call.arguments()) + ")";
       case Call call ->
@@ -88,7 +90,7 @@ public final class ExpressionFormatter {
   private String formatOperand(Expression operand) {
     return switch (operand) {
       case Cast cast when !cast.isExplicit() -> formatOperand(cast.operand());
-      case Column _, Constant _, Cast _, Coalesce _, Case _ -> formatNode(operand);
+      case Column _, Constant _, Parameter _, Cast _, Coalesce _, Case _ -> formatNode(operand);
       case Call call when !isOperator(call) -> formatNode(operand);
       default -> "(" + formatNode(operand) + ")";
     };

@@ -5,7 +5,7 @@ import dev.convoy.types.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A boxed value. Parameters are bound as constants. */
+/** A boxed value. */
 @Tag("Constant")
 public record Constant(SqlType type, @Nullable Object value) implements Expression {
   public static final Constant TRUE = new Constant(SqlType.BOOLEAN, true);

@@ -5,7 +5,19 @@ import java.util.List;
 
 /** A typed scalar expression. */
 public sealed interface Expression
-    permits Column, Constant, Call, Cast, Comparison, And, Or, Not, IsNull, InList, Case, Coalesce {
+    permits Column,
+        Constant,
+        Parameter,
+        Call,
+        Cast,
+        Comparison,
+        And,
+        Or,
+        Not,
+        IsNull,
+        InList,
+        Case,
+        Coalesce {
   SqlType type();
 
   List<Expression> getOperands();

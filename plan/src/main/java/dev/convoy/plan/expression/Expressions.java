@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Traversal and construction of expressions. */
 public final class Expressions {
@@ -56,6 +58,24 @@ public final class Expressions {
             ? expression
             : expression.withOperands(
                 operands.stream().map(operand -> rewrite(operand, rewriter)).toList()));
+  }
+
+  /** Replaces the largest subexpressions for which {@code replacer} does not return null. */
+  public static Expression replaceLargest(
+      Expression expression, Function<Expression, @Nullable Expression> replacer) {
+    Expression replacement = replacer.apply(expression);
+    if (replacement != null) {
+      return replacement;
+    }
+    List<Expression> operands = expression.getOperands();
+    if (operands.isEmpty()) {
+      return expression;
+    }
+    List<Expression> replaced = new ArrayList<>(operands.size());
+    for (Expression operand : operands) {
+      replaced.add(replaceLargest(operand, replacer));
+    }
+    return expression.withOperands(replaced);
   }
 
   public static Expression substitute(

@@ -20,12 +20,11 @@ public final class KeyRestrictions {
     };
   }
 
-  /** As {@link #findValues}, but the value may also be one of the {@link Placeholders}. */
+  /** As {@link #findValues}, but the value may also be a {@link Parameter}. */
   public static List<? extends Expression> findOperands(Expression conjunct, Column key) {
-    return conjunct instanceof Comparison(var operator, Column column, Expression value)
+    return conjunct instanceof Comparison(var operator, Column column, Parameter value)
             && operator == ComparisonOperator.EQUAL
             && column.equals(key)
-            && Placeholders.isPlaceholder(value)
         ? List.of(value)
         : findValues(conjunct, key);
   }

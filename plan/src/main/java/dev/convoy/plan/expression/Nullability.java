@@ -25,12 +25,12 @@ public final class Nullability {
     return switch (expression) {
       case Column column -> nonNullColumns.contains(column);
       case Constant constant -> constant.value() != null;
-      case IsNull _ -> true;
+      case IsNull _, Parameter _ -> true;
       case Comparison comparison ->
           comparison.operator().isNullSafe()
               || areNonNull(expression.getOperands(), nonNullColumns);
       case Call call ->
-          (TOTAL_FUNCTIONS.contains(call.function().name()) || Placeholders.isPlaceholder(call))
+          TOTAL_FUNCTIONS.contains(call.function().name())
               && areNonNull(call.arguments(), nonNullColumns);
       case Cast cast when canProduceNull(cast) -> false;
       case Cast _, And _, Or _, Not _ -> areNonNull(expression.getOperands(), nonNullColumns);
@@ -47,7 +47,7 @@ public final class Nullability {
     return switch (expression) {
       case Column column -> nullColumns.contains(column);
       case Constant constant -> constant.value() == null;
-      case IsNull _ -> false;
+      case IsNull _, Parameter _ -> false;
       case Comparison comparison ->
           !comparison.operator().isNullSafe() && isAnyNull(expression, nullColumns);
       case Call call -> call.function().isStrict() && isAnyNull(call, nullColumns);

@@ -7,13 +7,14 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and replaces the expressions and columns of one node, without visiting its inputs. */
+/** Reads and replaces the expressions and columns of plan nodes. */
 public final class NodeExpressions {
   private NodeExpressions() {}
 
@@ -62,6 +63,27 @@ public final class NodeExpressions {
                     part -> part instanceof Column column ? mapper.apply(column) : part)),
         mapper,
         mapper);
+  }
+
+  /** Applies {@code mapper} to the expressions of all nodes. A shared input stays shared. */
+  public static PlanNode mapAllExpressions(PlanNode root, UnaryOperator<Expression> mapper) {
+    return mapAllExpressions(root, mapper, new IdentityHashMap<>());
+  }
+
+  private static PlanNode mapAllExpressions(
+      PlanNode node,
+      UnaryOperator<Expression> mapper,
+      IdentityHashMap<PlanNode, PlanNode> results) {
+    PlanNode result = results.get(node);
+    if (result == null) {
+      List<PlanNode> inputs = new ArrayList<>(2);
+      for (PlanNode input : node.getInputs()) {
+        inputs.add(mapAllExpressions(input, mapper, results));
+      }
+      result = mapExpressions(inputs.isEmpty() ? node : node.withInputs(inputs), mapper);
+      results.put(node, result);
+    }
+    return result;
   }
 
   /** Applies {@code mapper} to the expressions of {@link #getExpressions}. */

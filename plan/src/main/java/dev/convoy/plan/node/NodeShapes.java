@@ -4,7 +4,7 @@ import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Placeholders;
+import dev.convoy.plan.expression.Parameter;
 
 /** Hashes that are equal for plan nodes that differ only in their constants. */
 public final class NodeShapes {
@@ -32,10 +32,9 @@ public final class NodeShapes {
   private static int hashExpression(Expression expression, int depth) {
     int hash =
         switch (expression) {
-          case Constant _ -> 0;
+          case Constant _, Parameter _ -> 0;
           case Column column -> column.name().hashCode();
-          case Call call ->
-              Placeholders.isPlaceholder(call) ? 0 : call.function().name().hashCode();
+          case Call call -> call.function().name().hashCode();
           default -> expression.getClass().getName().hashCode();
         };
     if (depth > 0) {

@@ -170,8 +170,7 @@ final class DataStatementRunner {
   /** Another node would not resolve the names of this session's temporary tables. */
   private Optional<RemotePlanning.PendingPlan> requestPlan(
       String sql, List<Constant> parameters, StatementTrace trace) {
-    return transactions.getTemporaryTables().hasCreatedTable()
-            || node.preparedPlans().expectsPlan(sql)
+    return transactions.getTemporaryTables().hasCreatedTable() || node.planCache().expectsPlan(sql)
         ? Optional.empty()
         : node.remotePlanning()
             .requestPlan(

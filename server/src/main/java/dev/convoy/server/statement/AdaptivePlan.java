@@ -23,7 +23,7 @@ final class AdaptivePlan implements Replanner {
   private static final int MAX_REPLAN_COUNT = 2;
 
   private final Supplier<Optimizer> optimizer;
-  private final PhysicalPlan firstPlan;
+  private final ExecutablePlan firstPlan;
   private final int coreCount;
   private final long minRowCount;
   private final StatementTrace trace;
@@ -33,15 +33,15 @@ final class AdaptivePlan implements Replanner {
 
   /** {@code optimizer} is needed only if {@code first} turns out to be wrong. */
   AdaptivePlan(
-      PlanCache.Entry first,
+      ExecutablePlan first,
       Supplier<Optimizer> optimizer,
-      PlanCache.Environment environment,
+      PlanEnvironment environment,
       StatementTrace trace) {
     this.optimizer = optimizer;
     this.trace = trace;
     coreCount = environment.coreCount();
     minRowCount = environment.replanRowCount();
-    firstPlan = first.executable();
+    firstPlan = first;
     current = first.found();
     proposed = current;
     trace.setPlan(current);
@@ -51,7 +51,7 @@ final class AdaptivePlan implements Replanner {
     return current;
   }
 
-  PhysicalPlan getFirstPlan() {
+  ExecutablePlan getFirstPlan() {
     return firstPlan;
   }
 

@@ -36,7 +36,6 @@ public record NodeServices(
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
     PlanCache planCache,
-    PreparedPlans preparedPlans,
     PlanningService planningService,
     RemotePlanning remotePlanning,
     SessionMemoryPool sessionMemory,
@@ -63,9 +62,8 @@ public record NodeServices(
     cluster.addLoadListener(coordinator::recordLoads);
     cluster.addZoneListener(zones -> coordinator.recordZones(zones.getNodeIdsByZone().values()));
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
-    long replyCacheBytes = HeapShare.PLAN_CACHE.getBytes() / 4;
-    long planBytes = (HeapShare.PLAN_CACHE.getBytes() - replyCacheBytes) / 2;
-    PlanCache planCache = new PlanCache(planBytes);
+
+    PlanCache planCache = new PlanCache(HeapShare.PLAN_CACHE.getBytes());
     NodeServices services =
         new NodeServices(
             transport.getLocalNodeId(),
@@ -79,12 +77,10 @@ public record NodeServices(
             sessions,
             new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
             planCache,
-            new PreparedPlans(planBytes),
             new PlanningService(
                 transport,
                 () -> PlanningService.VersionedCatalog.read(cluster),
                 planCache,
-                replyCacheBytes,
                 REMOTE_PLANNING_TIMEOUT),
             new RemotePlanning(transport, cluster::listPlannerNodeIds, REMOTE_PLANNING_TIMEOUT),
             new SessionMemoryPool(

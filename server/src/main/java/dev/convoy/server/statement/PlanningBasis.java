@@ -44,10 +44,10 @@ record PlanningBasis(
         && Math.max(dataNodeCount, getFalseNodeCount(settings)) >= MIN_REMOTE_PLANNING_NODE_COUNT;
   }
 
-  PlanCache.Environment createEnvironment(Settings settings) {
+  PlanEnvironment createEnvironment(Settings settings) {
     int falseNodeCount = getFalseNodeCount(settings);
     int nodeCount = Math.max(falseNodeCount, Math.min(shardCount, dataNodeCount));
-    return new PlanCache.Environment(
+    return new PlanEnvironment(
         catalogVersion,
         new OptimizerSettings(
             SubqueryStrategy.valueOf(
@@ -62,6 +62,7 @@ record PlanningBasis(
         coreCount,
         settings.getCount(Setting.REPLAN_ROW_COUNT),
         new FalseStatistics(falseNodeCount, settings.getCount(Setting.FALSE_DISTINCT_COUNT)),
-        settings.getValue(Setting.TIME_ZONE));
+        settings.getValue(Setting.TIME_ZONE),
+        settings.isEnabled(Setting.VERIFY_PLANS));
   }
 }

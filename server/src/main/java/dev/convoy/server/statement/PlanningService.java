@@ -1,16 +1,12 @@
 package dev.convoy.server.statement;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.binder.BoundQuery;
-import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.transport.Endpoint;
@@ -21,10 +17,9 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.time.EvaluationContext;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -34,7 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the {@link PlanRequest}s of other nodes. A repeated one does not wait for the others. */
+/** Answers the {@link PlanRequest}s of other nodes. */
 public final class PlanningService implements AutoCloseable {
   static final Endpoint<PlanRequest, Reply> ENDPOINT =
       new Endpoint<>("query.plan", TrafficClass.INTERACTIVE, PlanRequest.class, Reply.class);
@@ -47,7 +42,7 @@ public final class PlanningService implements AutoCloseable {
 
   private final Supplier<VersionedCatalog> catalogReader;
   private final PlanCache plans;
-  private final Cache<ByteBuffer, Reply> replies;
+
   private final Duration timeout;
   private final ThreadPoolExecutor planner =
       new ThreadPoolExecutor(
@@ -81,16 +76,10 @@ public final class PlanningService implements AutoCloseable {
       Transport transport,
       Supplier<VersionedCatalog> catalogReader,
       PlanCache plans,
-      long replyCacheBytes,
       Duration timeout) {
     this.catalogReader = catalogReader;
     this.plans = plans;
     this.timeout = timeout;
-    replies =
-        CacheBuilder.newBuilder()
-            .maximumWeight(replyCacheBytes)
-            .<ByteBuffer, Reply>weigher((key, reply) -> key.capacity() + reply.bytes().length)
-            .build();
     transport.registerHandler(WARM_UP_ENDPOINT, (_, request) -> handleRequest(request));
     transport.registerHandler(
         ENDPOINT,
@@ -115,10 +104,6 @@ public final class PlanningService implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> handleRequest(PlanRequest request) {
-    Reply cached = replies.getIfPresent(request.createKey());
-    if (cached != null) {
-      return CompletableFuture.completedFuture(cached);
-    }
     long arrivalNanos = System.nanoTime();
     Runnable timeoutCheck =
         () -> {
@@ -135,27 +120,19 @@ public final class PlanningService implements AutoCloseable {
     if (latest == null || latest.version() != catalogVersion) {
       latest = catalogReader.get();
     }
-    try {
-      Reply reply = planQuery(request.withoutClock(), latest);
-      if (latest.version() == catalogVersion) {
-        replies.put(request.createKey(), reply);
-      }
-      return reply;
-    } catch (EvaluationContext.MissingClockException _) {
-      return planQuery(request, latest);
-    }
+    return planQuery(request, latest);
   }
 
   private Reply planQuery(PlanRequest request, VersionedCatalog current) {
-    PlanCache.Environment environment = request.environment().withCatalogVersion(current.version());
+    PlanEnvironment environment = request.environment().withCatalogVersion(current.version());
     // No session has this name as its temporary schema.
     Catalog catalog =
         environment
             .falseStatistics()
             .applyTo(new SystemCatalog(current.catalog(), QualifiedName.TEMPORARY_SCHEMA));
-    Set<RemotePlan.RelationRead> reads = new LinkedHashSet<>();
+    Set<RelationRead> reads = new LinkedHashSet<>();
     BoundQuery query =
-        RemotePlan.bindWithoutSession(
+        SessionlessBinder.bindSelect(
             parseQuery(request.sql()),
             request.parameters(),
             SystemFunctions::findSessionlessFunction,
@@ -168,26 +145,12 @@ public final class PlanningService implements AutoCloseable {
         BindingDigest.compute(query, environment.settings().shardCount())
             .orElseThrow(() -> createRefusal("its bound plan is too large"));
     BoundQuery prepared = ErrorConfirmation.prepareQuery(query, request.evaluation());
-    PlanCache.Entry entry =
-        plans.getPlan(
-            prepared.plan(),
-            catalog,
-            environment,
-            plan ->
-                plans.searchPlan(
-                    new Optimizer(
-                        plan,
-                        new IdAllocator(prepared.ids().getNextId()),
-                        catalog,
-                        environment.settings(),
-                        request.evaluation()),
-                    environment));
+    ExecutablePlan plan =
+        BoundQueryLookup.getPlan(
+            plans, prepared, catalog, environment, request.evaluation(), false);
     byte[] bytes =
         RecordCodec.encodeSharing(
-            RemotePlan.create(query, reads, current.catalog(), entry)
-                // The coordinator supplies the OIDs, which release 0.3.0 cannot decode.
-                .withColumns(ResultColumns.of(query).withElementOids(null))
-                .appendDigest(binding));
+            RemotePlan.create(binding, List.copyOf(reads), current.catalog(), plan));
     if (bytes.length > MAX_REPLY_BYTES) {
       throw createRefusal("its plan has " + bytes.length + " bytes");
     }

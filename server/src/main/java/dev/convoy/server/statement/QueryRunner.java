@@ -14,7 +14,6 @@ import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.OperatorProfile;
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.local.ResidentRows;
@@ -51,6 +50,7 @@ public final class QueryRunner {
   private int planningRequestCount;
   private boolean isWrite;
   private boolean usesCaches = true;
+  private boolean isExplained;
 
   public QueryRunner(StatementContext context) {
     this.context = context;
@@ -61,15 +61,15 @@ public final class QueryRunner {
     return createSelectResult(ResultColumns.of(query), openRows(query));
   }
 
-  /** Runs {@code remote}, and binds {@code query} only if it needs another plan. */
-  StatementResult.Rows runSelect(RemotePlan remote, Supplier<BoundQuery> query) {
+  /** Runs {@code selected}, and binds {@code query} only if it needs another plan. */
+  StatementResult.Rows runSelect(SelectedPlan selected, Supplier<BoundQuery> query) {
     AdaptivePlan plan =
         createAdaptivePlan(
-            remote.entry(),
+            selected.plan(),
             Suppliers.memoize(
                 () -> ErrorConfirmation.prepareQuery(query.get(), context.evaluation())),
             getBasis().createEnvironment(context.settings()));
-    return createSelectResult(remote.columns(), openWithRetry(plan, query));
+    return createSelectResult(selected.columns(), openWithRetry(plan, query));
   }
 
   private StatementResult.Rows createSelectResult(ResultColumns columns, BatchSource rows) {
@@ -114,6 +114,7 @@ public final class QueryRunner {
                 SqlState.SYNTAX_ERROR, "unrecognized EXPLAIN option \"" + option.name() + "\"");
       }
     }
+    isExplained = true;
     BoundQuery query = getExplainedQuery(statement, isAnalyze);
     BoundQuery first = ErrorConfirmation.prepareQuery(query, context.evaluation());
     AdaptivePlan plan =
@@ -235,10 +236,10 @@ public final class QueryRunner {
   }
 
   private AdaptivePlan optimizeQuery(
-      BoundQuery bound, BiFunction<BoundQuery, PlanCache.Environment, PlanCache.Entry> planner) {
+      BoundQuery bound, BiFunction<BoundQuery, PlanEnvironment, ExecutablePlan> planner) {
     BoundQuery query = RepeatedKeys.hideKeys(bound, context.snapshot());
-    PlanCache.Environment environment = getBasis().createEnvironment(context.settings());
-    PlanCache.Entry first =
+    PlanEnvironment environment = getBasis().createEnvironment(context.settings());
+    ExecutablePlan first =
         context
             .trace()
             .measurePhase(
@@ -257,33 +258,32 @@ public final class QueryRunner {
     }
   }
 
-  private PlanCache.Entry planWithCache(BoundQuery query, PlanCache.Environment environment) {
-    PlanCache cache = context.node().planCache();
-    return cache.getPlan(
-        query.plan(),
-        context.getCatalog(),
+  private ExecutablePlan planWithCache(BoundQuery query, PlanEnvironment environment) {
+    return BoundQueryLookup.getPlan(
+        context.node().planCache(),
+        query,
+        environment.falseStatistics().applyTo(context.getCatalog()),
         environment,
-        plan -> cache.searchPlan(createOptimizer(plan, query, environment), environment));
+        context.evaluation(),
+        isExplained);
   }
 
-  private PlanCache.Entry searchAllPlans(BoundQuery query, PlanCache.Environment environment) {
-    return PlanCache.Entry.search(createOptimizer(query.plan(), query, environment), environment);
+  private ExecutablePlan searchAllPlans(BoundQuery query, PlanEnvironment environment) {
+    return ExecutablePlan.search(createOptimizer(query, environment), environment);
   }
 
   private AdaptivePlan createAdaptivePlan(
-      PlanCache.Entry first, Supplier<BoundQuery> query, PlanCache.Environment environment) {
+      ExecutablePlan first, Supplier<BoundQuery> query, PlanEnvironment environment) {
     return new AdaptivePlan(
         first,
-        Suppliers.memoize(() -> createOptimizer(query.get().plan(), query.get(), environment)),
+        Suppliers.memoize(() -> createOptimizer(query.get(), environment)),
         environment,
         context.trace());
   }
 
-  /** {@code plan} is that of {@code query}, or its template. */
-  private Optimizer createOptimizer(
-      PlanNode plan, BoundQuery query, PlanCache.Environment environment) {
+  private Optimizer createOptimizer(BoundQuery query, PlanEnvironment environment) {
     return new Optimizer(
-        plan,
+        query.plan(),
         new IdAllocator(query.ids().getNextId()),
         environment.falseStatistics().applyTo(context.getCatalog()),
         environment.settings(),
@@ -321,7 +321,8 @@ public final class QueryRunner {
             .coordinator()
             .execute(
                 new QueryRequest(
-                    plan.getFirstPlan(),
+                    plan.getFirstPlan().executable(),
+                    plan.getFirstPlan().instance(),
                     plan,
                     plan.getCurrent().cost(),
                     isCacheEnabled

@@ -102,7 +102,7 @@ public final class RemotePlanning {
     if (availableIds.isEmpty() || request.estimateBytes() > MAX_REQUEST_BYTES) {
       return Optional.empty();
     }
-    // Equal queries go to the node that has cached their reply.
+    // Equal queries go to the node that has cached their plan.
     int plannerId =
         availableIds.get(
             Math.floorMod(

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.ReadListener;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -45,7 +46,7 @@ public final class SelectRunner {
   }
 
   public StatementResult.Rows runSelect(StatementContext context) {
-    if (context.node().preparedPlans().expectsPlan(parsed.sql())) {
+    if (context.node().planCache().expectsPlan(parsed.sql())) {
       context.node().coordinator().checkShortQueryAdmission();
     }
     Supplier<BoundQuery> query =
@@ -57,18 +58,15 @@ public final class SelectRunner {
 
   private StatementResult.Rows runAnyPlan(StatementContext context, Supplier<BoundQuery> query) {
     QueryRunner runner = new QueryRunner(context);
-    Optional<RemotePlan> prepared =
-        context
-            .node()
-            .preparedPlans()
-            .findPlan(parsed, parameters, context, runner.getBasis())
+    Optional<StatementLookup.Hit> prepared =
+        StatementLookup.findPlan(parsed, parameters, context, runner.getBasis())
             .filter(plan -> !needsColumnChecks(plan, context) && mayUseSchemas(plan, context));
     if (prepared.isPresent()) {
       checkReads(prepared.get(), context);
-      if (prepared.get().entry().found().estimates().size() <= MAX_RETAINED_NODE_COUNT) {
+      if (prepared.get().selected().plan().found().estimates().size() <= MAX_RETAINED_NODE_COUNT) {
         context.trace().retainPlan();
       }
-      return runner.runSelect(prepared.get(), query);
+      return runner.runSelect(prepared.get().selected(), query);
     }
     if (pendingPlan.isEmpty()
         && runner.getBasis().mayPlanRemotely(context.settings())
@@ -91,12 +89,15 @@ public final class SelectRunner {
                               context.snapshot().getCatalog(),
                               runner.getBasis().shardCount()));
             })
-        .map(remote -> runner.runSelect(remote.withColumns(ResultColumns.of(bound)), query))
+        .map(
+            remote ->
+                runner.runSelect(
+                    new SelectedPlan(remote.toExecutablePlan(), ResultColumns.of(bound)), query))
         .orElseGet(() -> runner.runSelect(bound));
   }
 
   /** A plan does not record the columns that its statement names. */
-  private boolean needsColumnChecks(RemotePlan plan, StatementContext context) {
+  private boolean needsColumnChecks(StatementLookup.Hit plan, StatementContext context) {
     PrivilegeChecker checker =
         new PrivilegeChecker(
             context.authorizer(), context.getCatalog(), statement, context.trace());
@@ -108,7 +109,7 @@ public final class SelectRunner {
   }
 
   /** A plan does not record which of its names are in a policy, where they need no USAGE. */
-  private static boolean mayUseSchemas(RemotePlan plan, StatementContext context) {
+  private static boolean mayUseSchemas(StatementLookup.Hit plan, StatementContext context) {
     return plan.reads().stream()
         .allMatch(
             read ->
@@ -116,14 +117,15 @@ public final class SelectRunner {
   }
 
   /** Does what binding the statement in this session would. */
-  private void checkReads(RemotePlan plan, StatementContext context) {
+  private void checkReads(StatementLookup.Hit plan, StatementContext context) {
     context.trace().setParameters(parameters);
-    plan.reportReads(
-        new PrivilegeChecker(
-            context.authorizer(), context.getCatalog(), statement, context.trace()));
-    plan.reportReads(
-        (schema, name, _) -> context.recordRead(new CatalogContents.Name(schema, name), true));
-    plan.reportReads(new DamageChecker(context));
+    List<ReadListener> listeners =
+        List.of(
+            new PrivilegeChecker(
+                context.authorizer(), context.getCatalog(), statement, context.trace()),
+            (schema, name, _) -> context.recordRead(new CatalogContents.Name(schema, name), true),
+            new DamageChecker(context));
+    listeners.forEach(listener -> plan.reads().forEach(read -> read.reportTo(listener)));
   }
 
   /** Visits few nodes, because a plan with shared inputs has exponentially many paths. */

@@ -121,17 +121,15 @@ class RemotePlanningTest {
   }
 
   @Test
-  void returnsThePlanItsColumnsAndItsReads() {
+  void returnsThePlanAndItsReads() {
     try (var _ = startService()) {
       RemotePlan remote =
           requestPlan(SELF_JOIN, 0)
               .awaitPlan(SELF_JOIN_QUERY, WITH_INDEX, SHARD_COUNT)
               .orElseThrow();
-      assertThat(remote.entry().executable().root().toString()).contains("events_by_key");
-      assertThat(remote.columns())
-          .isEqualTo(new ResultColumns(List.of("key"), List.of(KEY.type())));
-      assertThat(remote.reads())
-          .containsExactly(new RemotePlan.RelationRead("public", "events", null));
+      assertThat(remote.executable().root().toString()).contains("events_by_key");
+
+      assertThat(remote.reads()).containsExactly(new RelationRead("public", "events", null));
     }
   }
 
@@ -168,7 +166,7 @@ class RemotePlanningTest {
         "age(TIMESTAMP '1970-01-01')",
         "now() > '1970-01-02'"
       })
-  void doesNotCacheAReplyThatDependsOnTheClock(String value) {
+  void doesNotReuseAPlanThatDependsOnTheClock(String value) {
     try (var _ = startService()) {
       String sql = SELF_JOIN.replace("SELECT", "SELECT " + value + ",");
       assertThat(
@@ -245,7 +243,7 @@ class RemotePlanningTest {
   }
 
   private static BoundQuery bindQuery(String sql, int epochDay, Catalog catalog) {
-    return RemotePlan.bindWithoutSession(
+    return SessionlessBinder.bindSelect(
         new Statement.Select(SqlParser.parseQuery(sql)),
         List.of(),
         SqlFunctionProvider.NONE,
@@ -266,7 +264,6 @@ class RemotePlanningTest {
         plannerTransport,
         () -> new PlanningService.VersionedCatalog(WITH_INDEX, 1),
         new PlanCache(1 << 20),
-        1 << 20,
         Duration.ofSeconds(60));
   }
 
