@@ -29,6 +29,10 @@ final class SimulationJvm {
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:hashCode=2",
           "-Xshare:off",
+          // Less inlining saves much of the compiler's time.
+          "-XX:FreqInlineSize=70",
+          "-XX:MaxInlineLevel=5",
+          "-XX:InlineSmallCode=500",
           "-XX:-OmitStackTraceInFastThrow",
           "-Duser.timezone=UTC",
           // The threads of a killed process must be collected.

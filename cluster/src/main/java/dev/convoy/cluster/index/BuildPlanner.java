@@ -11,6 +11,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.runtime.Limits;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
@@ -42,7 +43,7 @@ public final class BuildPlanner {
       int sourceShardCount,
       int targetShardCount) {
     int unitCount =
-        (int) Math.min(MAX_UNIT_COUNT, statistics.rowCount() / targetShardCount / SHARD_ROW_COUNT);
+        (int) Math.min(MAX_UNIT_COUNT, statistics.rowCount() / targetShardCount / Limits.getLimit("index unit rows", 20, SHARD_ROW_COUNT));
     if (unitCount <= 1 || statistics.columns().isEmpty()) {
       return new IndexBuild.RangeUnits(0, new long[0]);
     }

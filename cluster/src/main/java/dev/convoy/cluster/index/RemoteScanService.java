@@ -8,6 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.runtime.Limits;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryPriority;
 import dev.convoy.runtime.QueryResources;
@@ -56,7 +57,7 @@ public final class RemoteScanService {
   private final ShardService shards;
   private final NodeResources resources;
 
-  private volatile int pageBytes = PAGE_BYTES;
+  private volatile int pageBytes = Limits.getLimit("scan page bytes", 256, PAGE_BYTES);
 
   /** The scans between two pages. The reader of a page owns its cursor, which is then not here. */
   private final Cache<PageId, Cursor> cursors =

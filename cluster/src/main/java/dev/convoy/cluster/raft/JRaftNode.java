@@ -102,7 +102,7 @@ final class JRaftNode extends NodeImpl implements LogView {
     Object readService = PrivateFields.readField(this, "readOnlyService", Object.class);
     EventQueue.replaceThread(
         readService, "readIndexDisruptor", EventQueue.scheduleOn(SharedTimerFactory.TASK_EXECUTOR));
-    // It completes the reads that a snapshot has overtaken. RunningReplica repeats those.
+    // It completes the reads that a snapshot has overtaken. JRaftReplica repeats those.
     PrivateFields.readField(readService, "scheduledExecutorService", ExecutorService.class)
         .shutdown();
   }

@@ -106,7 +106,7 @@ public final class RaftHost implements AutoCloseable {
                 .forEach(
                     replica ->
                         replica
-                            .findRunning()
+                            .findJRaftReplica()
                             .ifPresent(running -> running.getElection().handleDisconnect(nodeId))));
     transport.registerHandler(RaftProtocol.CONTROL_CALL, this::handleCall);
     transport.registerHandler(RaftProtocol.BULK_CALL, this::handleCall);
@@ -114,7 +114,7 @@ public final class RaftHost implements AutoCloseable {
         RaftProtocol.GET_TERM,
         (_, request) ->
             CompletableFuture.completedFuture(
-                new RaftProtocol.Term(getReplica(request.groupId()).getRunning().getTerm())));
+                new RaftProtocol.Term(getReplica(request.groupId()).getJRaftReplica().getTerm())));
 
     transport.registerHandler(
         RaftProtocol.RELEASE_SNAPSHOT,

@@ -87,7 +87,7 @@ public final class Replica<S extends ReplicatedState> {
 
   /** The open files, and the running replica once the gate is passed. */
   private record Session<S extends ReplicatedState>(
-      ReplicaDisk disk, RecoveryProtocol recovery, @Nullable RunningReplica<S> running) {
+      ReplicaDisk disk, RecoveryProtocol recovery, @Nullable JRaftReplica<S> running) {
     LogView getLog() {
       return running == null ? disk : running.getNode();
     }
@@ -123,9 +123,17 @@ public final class Replica<S extends ReplicatedState> {
     return Optional.ofNullable(session).map(Session::running);
   }
 
+  Optional<JRaftReplica<S>> findJRaftReplica() {
+    return Optional.ofNullable(session).map(Session::running);
+  }
+
   /** Throws 57P03 before the replica has passed its gate, or XX001 if the group has lost data. */
   public RunningReplica<S> getRunning() {
-    return findRunning().orElseThrow(this::createUnavailable);
+    return getJRaftReplica();
+  }
+
+  JRaftReplica<S> getJRaftReplica() {
+    return findJRaftReplica().orElseThrow(this::createUnavailable);
   }
 
   Optional<RecoveryDecision.Wait> findWait() {
@@ -138,14 +146,14 @@ public final class Replica<S extends ReplicatedState> {
 
   /** Blocks. */
   void chooseConfirmingPeers() {
-    confirmingPeerIds = findRunning().map(this::pollUntilQuorum).orElse(null);
+    confirmingPeerIds = findJRaftReplica().map(this::pollUntilQuorum).orElse(null);
   }
 
   /**
    * Returns the confirming peers. A peer that has just fallen silent still seems reachable, and one
    * that has just returned does not yet.
    */
-  private List<Integer> pollUntilQuorum(RunningReplica<S> running) {
+  private List<Integer> pollUntilQuorum(JRaftReplica<S> running) {
     long deadlineNanos = System.nanoTime() + SHUTDOWN_POLL_TIMEOUT_NANOS;
     while (true) {
       Map<Integer, ReplicaStatus> replies =
@@ -178,7 +186,7 @@ public final class Replica<S extends ReplicatedState> {
     if (current.running() == null) {
       current.recovery().addNamedIds(List.of(senderId));
     }
-    return getRunning().handleCall(call);
+    return getJRaftReplica().handleCall(call);
   }
 
   ReplicaStatus answerPoll(int senderId, Poll poll) {
@@ -231,7 +239,7 @@ public final class Replica<S extends ReplicatedState> {
     return host.addMissingCommit(groupId, status);
   }
 
-  private Phase getPhase(@Nullable RunningReplica<S> running) {
+  private Phase getPhase(@Nullable JRaftReplica<S> running) {
     if (running == null) {
       return corruptFiles.isEmpty() ? Phase.RECOVERING : Phase.DAMAGED;
     }
@@ -321,7 +329,7 @@ public final class Replica<S extends ReplicatedState> {
 
   /** Runs on another thread, so that a group whose lock is held delays no other group. */
   void submitPeriodicTasks(long maxLogBytes) {
-    findRunning().ifPresent(RunningReplica::failStalledProposals);
+    findJRaftReplica().ifPresent(JRaftReplica::failStalledProposals);
     if (isTicking.compareAndSet(false, true)) {
       SharedTimerFactory.TASK_EXECUTOR.execute(() -> runPeriodicTasks(maxLogBytes));
     }
@@ -330,10 +338,10 @@ public final class Replica<S extends ReplicatedState> {
   private void runPeriodicTasks(long maxLogBytes) {
     try {
       exporter.releaseSilentPeers();
-      if (findRunning().filter(RunningReplica::isCurrent).isPresent()) {
+      if (findJRaftReplica().filter(JRaftReplica::isCurrent).isPresent()) {
         diskState = DiskState.UNKNOWN;
       }
-      findRunning().ifPresent(running -> running.runPeriodicTasks(maxLogBytes));
+      findJRaftReplica().ifPresent(running -> running.runPeriodicTasks(maxLogBytes));
     } finally {
       isTicking.set(false);
     }
@@ -537,8 +545,8 @@ public final class Replica<S extends ReplicatedState> {
     restartRequests.drainPermits();
     S state =
         callBlocking(() -> factory.createState(directory.resolve("work"), this::reportCorruption));
-    RunningReplica<S> running =
-        new RunningReplica<>(options, disk, state, start, restartRequests::release);
+    JRaftReplica<S> running =
+        new JRaftReplica<>(options, disk, state, start, restartRequests::release);
     try {
       var _ = callBlocking(() -> startRunning(recovered, running));
       if (!isClosed()) {
@@ -562,7 +570,7 @@ public final class Replica<S extends ReplicatedState> {
     }
   }
 
-  private Session<S> startRunning(Session<S> recovered, RunningReplica<S> running)
+  private Session<S> startRunning(Session<S> recovered, JRaftReplica<S> running)
       throws IOException {
     startLock.lock();
     try {
@@ -580,7 +588,7 @@ public final class Replica<S extends ReplicatedState> {
    * A failed metadata replica has promised only what it has synced. A shard needs no such proof,
    * because it can be fenced.
    */
-  private @Nullable CleanShutdown describeIntactState(RunningReplica<S> stopped, ReplicaDisk disk) {
+  private @Nullable CleanShutdown describeIntactState(JRaftReplica<S> stopped, ReplicaDisk disk) {
     if (stopped.hasMissedEra()) {
       return describeShutdown(stopped, List.of());
     }
@@ -592,7 +600,7 @@ public final class Replica<S extends ReplicatedState> {
     return new CleanShutdown(incarnation, stopped.getTerm(), position, List.of());
   }
 
-  private CleanShutdown describeShutdown(RunningReplica<S> stopped, List<Integer> peerIds) {
+  private CleanShutdown describeShutdown(JRaftReplica<S> stopped, List<Integer> peerIds) {
     return new CleanShutdown(
         host.getMembership().getIncarnation(),
         stopped.getTerm(),

@@ -10,6 +10,7 @@ import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ record PassPlanner(Snapshot snapshot, ReshardProgress progress) {
   }
 
   boolean isLargeCopy(CopyPass.Item item) {
-    return item.baseVersion() == 0 && estimateRowCount(item) > MAX_SMALL_ROW_COUNT;
+    return item.baseVersion() == 0 && estimateRowCount(item) > Limits.getLimit("small resharded rows", 1, MAX_SMALL_ROW_COUNT);
   }
 
   private long estimateRowCount(CopyPass.Item item) {

@@ -58,7 +58,7 @@ final class FailedTermSaveTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void isNotCurrentAfterAFailedSave(boolean isTermSaved) throws IOException {
-    RunningReplica<?> replica = follower.getRunning();
+    JRaftReplica<?> replica = follower.getRunning();
     if (isTermSaved) {
       Files.delete(blockingDirectory);
       replica.raiseTerm(TERM);
@@ -106,7 +106,7 @@ final class FailedTermSaveTest {
   }
 
   private AppendEntriesResponse appendEntry() {
-    RunningReplica<?> replica = follower.getRunning();
+    JRaftReplica<?> replica = follower.getRunning();
     AppendEntriesRequest request =
         FailedWriteTest.createAppend(replica.getNode(), LogPosition.START, TERM);
     var call = new RaftProtocol.Call(0, Kind.APPEND_ENTRIES, TERM, true, request.toByteArray());

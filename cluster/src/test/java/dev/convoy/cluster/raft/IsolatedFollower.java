@@ -38,8 +38,8 @@ final class IsolatedFollower implements AutoCloseable {
         .join();
   }
 
-  RunningReplica<MetadataState> getRunning() {
-    return replica.getRunning();
+  JRaftReplica<MetadataState> getRunning() {
+    return replica.getJRaftReplica();
   }
 
   @Override

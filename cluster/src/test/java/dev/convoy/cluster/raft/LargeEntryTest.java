@@ -24,7 +24,7 @@ final class LargeEntryTest {
   void acceptsTheFirstEntryOfANewLeader(boolean isEntryKept, @TempDir Path directory)
       throws IOException {
     try (IsolatedFollower follower = new IsolatedFollower(directory)) {
-      RunningReplica<?> replica = follower.getRunning();
+      JRaftReplica<?> replica = follower.getRunning();
       AppendEntriesRequest.Builder large =
           FailedWriteTest.createAppend(replica.getNode(), LogPosition.START, 5).toBuilder();
       large.getEntriesBuilder(0).setType(EntryType.ENTRY_TYPE_DATA).setDataLen(ENTRY_BYTES);
@@ -37,7 +37,7 @@ final class LargeEntryTest {
     }
   }
 
-  private static void assertAccepted(RunningReplica<?> replica, AppendEntriesRequest request) {
+  private static void assertAccepted(JRaftReplica<?> replica, AppendEntriesRequest request) {
     var call =
         new RaftProtocol.Call(
             0, Kind.APPEND_ENTRIES, request.getTerm(), true, request.toByteArray());

@@ -17,7 +17,7 @@ final class StalledFollowerTest {
   @Test
   void refusesHeartbeatsUntilStalledWriteReturns(@TempDir Path directory) throws IOException {
     try (IsolatedFollower follower = new IsolatedFollower(directory, Duration.ofMillis(40))) {
-      RunningReplica<?> replica = follower.getRunning();
+      JRaftReplica<?> replica = follower.getRunning();
       RaftLog log = ((ReplicaDisk) replica.getNode().getOptions().getServiceFactory()).getLog();
       AppendEntriesRequest append =
           FailedWriteTest.createAppend(replica.getNode(), LogPosition.START, 1);
@@ -41,7 +41,7 @@ final class StalledFollowerTest {
   }
 
   private static CompletableFuture<RaftProtocol.Reply> sendRequest(
-      RunningReplica<?> replica, AppendEntriesRequest request) {
+      JRaftReplica<?> replica, AppendEntriesRequest request) {
     return replica.handleCall(
         new RaftProtocol.Call(
             0,

@@ -5,6 +5,7 @@ public final class TermChanges {
   private TermChanges() {}
 
   public static void raiseTerm(RunningReplica<?> replica) {
-    replica.raiseTerm(replica.getTerm() + 1);
+    JRaftReplica<?> implementation = (JRaftReplica<?>) replica;
+    implementation.raiseTerm(implementation.getTerm() + 1);
   }
 }

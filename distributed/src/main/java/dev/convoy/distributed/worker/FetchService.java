@@ -2,6 +2,7 @@ package dev.convoy.distributed.worker;
 
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.ShardOpener;
+import dev.convoy.runtime.Limits;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Endpoint;
@@ -91,7 +92,7 @@ public final class FetchService {
         ByteWriter output = new ByteWriter();
         BatchCodec.write(batch, output);
         byteCount += output.getSize();
-        if (byteCount > MAX_REPLY_BYTES) {
+        if (byteCount > Limits.getLimit("fetch reply bytes", 256, MAX_REPLY_BYTES)) {
           return Optional.empty();
         }
         batches.add(output.toByteArray());

@@ -4,6 +4,7 @@ import static dev.convoy.storage.compaction.MergeCandidate.SMALL_FILL;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.Limits;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
@@ -131,7 +132,8 @@ public final class CompactionPlanner {
               .filter(row -> recent.isFlushable(row, state.resolvedVersion))
               .count();
       boolean isStream = table.pollSustainedRowCount() >= FLUSH_ROW_COUNT / 2;
-      if (rowCount >= (isStream ? STREAM_FLUSH_ROW_COUNT : FLUSH_ROW_COUNT)
+      int flushRowCount = isStream ? STREAM_FLUSH_ROW_COUNT : FLUSH_ROW_COUNT;
+ if (rowCount >= Limits.getLimit("flush rows", 4, flushRowCount)
           || (rowCount * 2 > recent.getRowCount()
               && (remainingBytes > targetBytes || recent.estimateStoredBytes() >= FLUSH_BYTES))) {
         flushes.add(

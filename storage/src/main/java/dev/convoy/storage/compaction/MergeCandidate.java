@@ -1,5 +1,6 @@
 package dev.convoy.storage.compaction;
 
+import dev.convoy.runtime.Limits;
 import dev.convoy.storage.table.StoredSegment;
 
 /**
@@ -26,6 +27,6 @@ record MergeCandidate(
   boolean hasCollectablePercent(int percent) {
     int rowCount = stored.segment().getRowCount();
     return collectableRowCount
-        >= Math.min(rowCount, Math.max(MIN_COLLECTABLE_ROW_COUNT, (long) rowCount * percent / 100));
+        >= Math.min(rowCount, Math.max(Limits.getLimit("collectable rows", 1, MIN_COLLECTABLE_ROW_COUNT), (long) rowCount * percent / 100));
   }
 }

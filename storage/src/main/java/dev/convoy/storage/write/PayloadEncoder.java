@@ -1,6 +1,7 @@
 package dev.convoy.storage.write;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.Limits;
 import dev.convoy.storage.RowIds;
 import dev.convoy.storage.segment.DenseValues;
 import dev.convoy.storage.segment.RowLayout;
@@ -142,7 +143,7 @@ public final class PayloadEncoder {
   /** Returns null for rows that are too few for a segment. */
   private static @Nullable RowLayout chooseLayout(
       TableDescriptor table, Batch rows, boolean isBulk) {
-    return rows.getRowCount() >= MIN_SEGMENT_ROW_COUNT
+    return rows.getRowCount() >= Limits.getLimit("segment rows", 2, MIN_SEGMENT_ROW_COUNT)
             || SegmentWriter.estimateDecodedBytes(rows)
                 >= (isBulk ? MIN_BULK_SEGMENT_BYTES : MIN_SEGMENT_BYTES)
         ? RowLayout.compute(table, rows, RowLayout.NONE)

@@ -1,0 +1,183 @@
+package dev.convoy.simulation;
+
+import dev.convoy.cluster.ClusterConfig;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The main class of a {@link SimulationJvm} that prints what each form of transaction costs. All
+ * delays but the network's are zero, so the duration is a count of sequential round trips. Its messages
+ * are the requests and one-way messages between nodes, beyond those of an idle cluster.
+ */
+public final class CostMeter {
+  private static final Duration ONE_WAY_DELAY = Duration.ofMillis(20);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+
+  /** A multiple of the periods of all heartbeats. */
+  private static final Duration WINDOW = Duration.ofSeconds(2);
+
+  private static final int REPETITION_COUNT = 5;
+  private static final int BATCH_SIZE = 100;
+  private static final int DATA_NODE_COUNT = 6;
+  private static final int SHARD_COUNT = 6;
+
+  /** Without a role, so that each of its requests is a message. */
+  private static final int GATEWAY_ID = DATA_NODE_COUNT + 1;
+
+  /** Their periods exceed the window. */
+  private static final String BACKGROUND_ENDPOINTS = "(node|backup)\\..*|shard\\.summarize";
+
+  private static final String UPSERT =
+      "INSERT INTO t VALUES %s ON CONFLICT (id) DO UPDATE SET amount = %s";
+
+  private final World world = new World(1, 0);
+  private Connection connection;
+
+  private interface Transaction {
+    void run() throws SQLException;
+  }
+
+  private record Cost(double roundTripCount, Map<String, Integer> messageCounts) {
+    Cost subtractMessages(Cost idle) {
+      Map<String, Integer> counts = new TreeMap<>(messageCounts);
+      counts.replaceAll((name, count) -> count - idle.messageCounts.getOrDefault(name, 0));
+      counts.keySet().removeIf(name -> name.matches(BACKGROUND_ENDPOINTS));
+      counts.values().removeIf(count -> count <= 0);
+      return new Cost(roundTripCount, counts);
+    }
+
+    int countMessages() {
+      return messageCounts.values().stream().mapToInt(Integer::intValue).sum();
+    }
+  }
+
+  private CostMeter() {}
+
+  public static void main(String[] arguments) throws IOException {
+    CostMeter meter = new CostMeter();
+    Throwable failure = meter.world.run(meter::measureForms);
+    if (failure != null) {
+      throw new AssertionError("the measurement has failed", failure);
+    }
+  }
+
+  private void measureForms() throws InterruptedException, SQLException {
+    world.getNetwork().setDelay(ONE_WAY_DELAY::toNanos);
+    Nodes nodes =
+        world.startNodes(
+            new Nodes.Layout(
+                DATA_NODE_COUNT,
+                1,
+                SHARD_COUNT,
+                3,
+                ClusterConfig.DEFAULT_MAX_LOG_BYTES,
+                ClusterConfig.DEFAULT_REPLACEMENT_DELAY),
+            () -> 0);
+    Thread.sleep(SETTLING_TIME);
+    connection = nodes.connect(GATEWAY_ID);
+    execute(
+        "CREATE TABLE t (id bigint PRIMARY KEY, amount bigint NOT NULL)",
+        "CREATE INDEX ON t (amount) INCLUDE (id)",
+        "CREATE TABLE events (id bigint)",
+        "INSERT INTO t SELECT i, i FROM generate_series(1, 1000) i",
+        "ANALYZE");
+    Thread.sleep(SETTLING_TIME);
+    Cost idleCost = measureCost(() -> {});
+    for (Map.Entry<String, Transaction> form : listForms().entrySet()) {
+      List<Cost> costs = new ArrayList<>();
+      while (costs.size() < REPETITION_COUNT) {
+        costs.add(measureCost(form.getValue()).subtractMessages(idleCost));
+      }
+      Cost cost = getMedian(costs, Comparator.comparingInt(Cost::countMessages));
+      System.out.printf(
+          "%s: %.0f round trips, %d messages %s%n",
+          form.getKey(),
+          getMedian(costs, Comparator.comparingDouble(Cost::roundTripCount)).roundTripCount(),
+          cost.countMessages(),
+          cost.messageCounts());
+    }
+  }
+
+  private Map<String, Transaction> listForms() {
+    String rows =
+        IntStream.rangeClosed(1, BATCH_SIZE)
+            .mapToObj(id -> "(" + id + ", " + id + ")")
+            .collect(Collectors.joining(", "));
+    String merge =
+        ("MERGE INTO t USING (VALUES %s) s (id, amount) ON t.id = s.id WHEN MATCHED THEN UPDATE SET"
+                + " amount = s.amount WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.amount)")
+            .formatted(rows);
+    String increment = "UPDATE t SET amount = amount + 1 WHERE id ";
+    Map<String, Transaction> forms = new LinkedHashMap<>();
+    forms.put("read by key", () -> execute("SELECT * FROM t WHERE id = 1"));
+    forms.put("insert without a key", () -> execute("INSERT INTO events VALUES (1)"));
+    forms.put("update by key", () -> execute(increment + "= 1"));
+    forms.put(
+        "five updates",
+        () -> {
+          execute("BEGIN");
+          for (int id = 1; id <= 5; id++) {
+            execute(increment + "= " + id);
+          }
+          execute("COMMIT");
+        });
+    forms.put("upsert", () -> execute(UPSERT.formatted(rows, "excluded.amount")));
+    forms.put("adding upsert", () -> execute(UPSERT.formatted(rows, "t.amount + excluded.amount")));
+    forms.put(
+        "upsert in a block",
+        () -> execute("BEGIN", UPSERT.formatted(rows, "excluded.amount"), "COMMIT"));
+    forms.put("upsert batch", () -> executeBatch(UPSERT.formatted("(?, 1)", "excluded.amount")));
+    forms.put("update batch", () -> executeBatch(increment + "= ?"));
+    forms.put("merge", () -> execute(merge));
+    forms.put("update of a range", () -> execute(increment + "<= " + BATCH_SIZE));
+    return forms;
+  }
+
+  private Cost measureCost(Transaction transaction) throws InterruptedException, SQLException {
+    var _ = world.getNetwork().getFrames().takeCounts();
+    long startNanos = System.nanoTime();
+    transaction.run();
+    double roundTripCount = (System.nanoTime() - startNanos) / (2.0 * ONE_WAY_DELAY.toNanos());
+    Thread.sleep(WINDOW.minusNanos(System.nanoTime() - startNanos));
+    return new Cost(roundTripCount, world.getNetwork().getFrames().takeCounts());
+  }
+
+  private static Cost getMedian(List<Cost> costs, Comparator<Cost> order) {
+    List<Cost> sorted = new ArrayList<>(costs);
+    Collections.sort(sorted, order);
+    return sorted.get(sorted.size() / 2);
+  }
+
+  private void execute(String... statements) throws SQLException {
+    for (String sql : statements) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute(sql);
+      }
+    }
+  }
+
+  private void executeBatch(String sql) throws SQLException {
+    execute("BEGIN");
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int id = 1; id <= BATCH_SIZE; id++) {
+        statement.setLong(1, id);
+        statement.addBatch();
+      }
+      statement.executeBatch();
+    }
+    execute("COMMIT");
+  }
+}
