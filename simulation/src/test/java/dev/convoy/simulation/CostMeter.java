@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * The main class of a {@link SimulationJvm} that prints what each form of transaction costs. All
- * delays but the network's are zero, so the duration is a count of sequential round trips. Its messages
- * are the requests and one-way messages between nodes, beyond those of an idle cluster.
+ * delays but the network's are zero, so the duration is a count of sequential round trips. Its
+ * messages are the requests and one-way messages between nodes, beyond those of an idle cluster.
  */
 public final class CostMeter {
   private static final Duration ONE_WAY_DELAY = Duration.ofMillis(20);

@@ -34,7 +34,12 @@ class EnvironmentRulesTest {
               "dev.convoy.transport");
 
   /** Their types can hold state, but their use by one process changes nothing for another. */
-  private static final Set<String> SHARED_FIELDS = Set.of("Connection.WRITABLE", "NodeAttempt.STOP_REASON", "SegmentIndex.EMPTY", "WriteStamp.MERGED");
+  private static final Set<String> SHARED_FIELDS =
+      Set.of(
+          "Connection.WRITABLE",
+          "NodeAttempt.STOP_REASON",
+          "SegmentIndex.EMPTY",
+          "WriteStamp.MERGED");
 
   @Test
   void usesNoThreadOutsideTheScheduler() {
@@ -43,7 +48,8 @@ class EnvironmentRulesTest {
         .beAssignableTo(Thread.class)
         .orShould()
         .dependOnClassesThat()
-        .haveNameMatching("java\\.util\\.Timer|java\\.lang\\.ref\\.Cleaner|java\\.nio\\.channels\\.Asynchronous.*")
+        .haveNameMatching(
+            "java\\.util\\.Timer|java\\.lang\\.ref\\.Cleaner|java\\.nio\\.channels\\.Asynchronous.*")
         .orShould()
         .accessTargetWhere(describe("a call that uses a ForkJoinPool", this::usesForkJoinPool))
         .check(NODE_CLASSES);
@@ -52,7 +58,8 @@ class EnvironmentRulesTest {
   private boolean usesForkJoinPool(JavaAccess<?> access) {
     JavaClass owner = access.getTargetOwner();
     String name = access.getName();
-    if (owner.isEquivalentTo(CompletableFuture.class) || owner.isEquivalentTo(CompletionStage.class)) {
+    if (owner.isEquivalentTo(CompletableFuture.class)
+        || owner.isEquivalentTo(CompletionStage.class)) {
       return name.endsWith("Async")
           && !access.getTarget().getFullName().contains(Executor.class.getName());
     }
@@ -72,7 +79,10 @@ class EnvironmentRulesTest {
                 access ->
                     (access.getTargetOwner().isEquivalentTo(Limits.class)
                             && access.getOrigin().getName().equals("<clinit>"))
-                        || access.getTarget().getFullName().equals("java.util.SplittableRandom.<init>()")))
+                        || access
+                            .getTarget()
+                            .getFullName()
+                            .equals("java.util.SplittableRandom.<init>()")))
         .check(NODE_CLASSES);
   }
 
@@ -110,7 +120,10 @@ class EnvironmentRulesTest {
                 .anyMatch(
                     member ->
                         !member.getModifiers().contains(JavaModifier.FINAL)
-                            || member.getRawType().getPackageName().startsWith("java.util.concurrent")));
+                            || member
+                                .getRawType()
+                                .getPackageName()
+                                .startsWith("java.util.concurrent")));
   }
 
   private static boolean isProcessLocal(JavaField field) {

@@ -44,7 +44,8 @@ final class Nodes implements AutoCloseable {
 
   /** The options that all nodes share. */
   record Layout(
-      int dataNodeCount, int gatewayCount,
+      int dataNodeCount,
+      int gatewayCount,
       int shardCount,
       int replicaCount,
       long maxLogBytes,
@@ -64,7 +65,9 @@ final class Nodes implements AutoCloseable {
   }
 
   List<Integer> listNodeIds() {
-    return IntStream.rangeClosed(1, layout.dataNodeCount() + layout.gatewayCount()).boxed().toList();
+    return IntStream.rangeClosed(1, layout.dataNodeCount() + layout.gatewayCount())
+        .boxed()
+        .toList();
   }
 
   SimulatedProcess getProcess(int nodeId) {
@@ -142,7 +145,9 @@ final class Nodes implements AutoCloseable {
                         id,
                         "127.0.0.1",
                         getPorts(id).getClusterPort(),
-                        id <= layout.dataNodeCount() ? List.of(NodeRole.DATA, NodeRole.METADATA) : List.of()))
+                        id <= layout.dataNodeCount()
+                            ? List.of(NodeRole.DATA, NodeRole.METADATA)
+                            : List.of()))
             .toList();
     ClusterConfig cluster =
         new ClusterConfig(

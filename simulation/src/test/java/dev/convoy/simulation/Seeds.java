@@ -19,7 +19,8 @@ final class Seeds {
     List<String> arguments = seeds.mapToObj(Long::toString).toList();
     List<String> lines = new ArrayList<>();
     int status = SimulationJvm.run(SeedRunner.class, JVM_OPTIONS, arguments, lines::add);
-    List<String> results = lines.stream().filter(line -> line.matches("seed \\d+ passed:.*")).toList();
+    List<String> results =
+        lines.stream().filter(line -> line.matches("seed \\d+ passed:.*")).toList();
     assertThat(results).as("%s", String.join("\n", lines)).hasSameSizeAs(arguments);
     assertThat(status).isZero();
     return results;

@@ -10,21 +10,23 @@ import org.junit.jupiter.api.Test;
 
 /** The sequential round trips and the messages of each form in {@link CostMeter}. */
 class TransactionCostTest {
-  private static final Pattern LINE = Pattern.compile("(.+): (\\d+) round trips, (\\d+) messages.*");
+  private static final Pattern LINE =
+      Pattern.compile("(.+): (\\d+) round trips, (\\d+) messages.*");
 
   /** They leave room for the phases of timers. Lower a bound when its form becomes cheaper. */
   private static final List<Bound> BOUNDS =
-List.of(new Bound("read by key", 2, 8),
-new Bound("insert without a key", 5, 24),
-new Bound("update by key", 8, 38),
-new Bound("five updates", 19, 85),
-new Bound("upsert", 8, 85),
-new Bound("adding upsert", 8, 85),
-new Bound("upsert in a block", 8, 85),
-new Bound("upsert batch", 8, 85),
-new Bound("update batch", 8, 85),
-new Bound("merge", 8, 85),
-new Bound("update of a range", 11, 100));
+      List.of(
+          new Bound("read by key", 2, 8),
+          new Bound("insert without a key", 5, 24),
+          new Bound("update by key", 8, 38),
+          new Bound("five updates", 19, 85),
+          new Bound("upsert", 8, 85),
+          new Bound("adding upsert", 8, 85),
+          new Bound("upsert in a block", 8, 85),
+          new Bound("upsert batch", 8, 85),
+          new Bound("update batch", 8, 85),
+          new Bound("merge", 8, 85),
+          new Bound("update of a range", 11, 100));
 
   private record Bound(String form, int roundTripCount, int messageCount) {}
 
@@ -41,8 +43,12 @@ new Bound("update of a range", 11, 100));
       Bound bound = BOUNDS.get(index);
       Matcher line = LINE.matcher(lines.get(index));
       assertThat(line.matches() ? line.group(1) : report).isEqualTo(bound.form());
-      assertThat(Integer.parseInt(line.group(2))).as("%s", line.group()).isBetween(1, bound.roundTripCount());
-      assertThat(Integer.parseInt(line.group(3))).as("%s", line.group()).isBetween(1, bound.messageCount());
+      assertThat(Integer.parseInt(line.group(2)))
+          .as("%s", line.group())
+          .isBetween(1, bound.roundTripCount());
+      assertThat(Integer.parseInt(line.group(3)))
+          .as("%s", line.group())
+          .isBetween(1, bound.messageCount());
     }
   }
 }

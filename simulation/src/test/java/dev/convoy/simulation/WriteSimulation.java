@@ -102,7 +102,7 @@ final class WriteSimulation implements Database {
     Nodes.Layout layout =
         new Nodes.Layout(
             drawElement(random, List.of(3, 3, 3, 4, 5)),
- drawElement(random, List.of(0, 0, 1)),
+            drawElement(random, List.of(0, 0, 1)),
             drawElement(random, List.of(1, 2, 3, 4, 6)),
             drawElement(random, List.of(1, 3, 3, 3, 3, 3)),
             drawElement(random, List.of(1L << 20, ClusterConfig.DEFAULT_MAX_LOG_BYTES)),

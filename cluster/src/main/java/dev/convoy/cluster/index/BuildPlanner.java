@@ -43,7 +43,12 @@ public final class BuildPlanner {
       int sourceShardCount,
       int targetShardCount) {
     int unitCount =
-        (int) Math.min(MAX_UNIT_COUNT, statistics.rowCount() / targetShardCount / Limits.getLimit("index unit rows", 20, SHARD_ROW_COUNT));
+        (int)
+            Math.min(
+                MAX_UNIT_COUNT,
+                statistics.rowCount()
+                    / targetShardCount
+                    / Limits.getLimit("index unit rows", 20, SHARD_ROW_COUNT));
     if (unitCount <= 1 || statistics.columns().isEmpty()) {
       return new IndexBuild.RangeUnits(0, new long[0]);
     }

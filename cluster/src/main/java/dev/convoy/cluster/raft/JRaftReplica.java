@@ -432,7 +432,7 @@ final class JRaftReplica<S extends ReplicatedState> implements RunningReplica<S>
           new byte[0],
           new ReadIndexClosure(-1) {
             @Override
-  public void run(Status status, long index, byte[] context) {
+            public void run(Status status, long index, byte[] context) {
               complete(read, status);
             }
           });

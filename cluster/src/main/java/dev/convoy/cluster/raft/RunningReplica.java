@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A group's replicated log and its state, on a replica that has passed the recovery gate, until that
- * is stopped or fails. Shards and the metadata group know no more of the Raft library than this.
- * Futures fail with 57P03.
+ * A group's replicated log and its state, on a replica that has passed the recovery gate, until
+ * that is stopped or fails. Shards and the metadata group know no more of the Raft library than
+ * this. Futures fail with 57P03.
  */
 public interface RunningReplica<S extends ReplicatedState> {
   S getState();

@@ -56,7 +56,8 @@ record PassPlanner(Snapshot snapshot, ReshardProgress progress) {
   }
 
   boolean isLargeCopy(CopyPass.Item item) {
-    return item.baseVersion() == 0 && estimateRowCount(item) > Limits.getLimit("small resharded rows", 1, MAX_SMALL_ROW_COUNT);
+    return item.baseVersion() == 0
+        && estimateRowCount(item) > Limits.getLimit("small resharded rows", 1, MAX_SMALL_ROW_COUNT);
   }
 
   private long estimateRowCount(CopyPass.Item item) {

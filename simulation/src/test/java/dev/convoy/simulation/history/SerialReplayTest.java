@@ -28,7 +28,8 @@ class SerialReplayTest {
   @Test
   void findsLostUpdateInReturnedRow() {
     Effect returnsTwo =
-        new Effect.Change("", KEY, Objects::nonNull, old -> createRow(old.amount() + 1), createRow(2));
+        new Effect.Change(
+            "", KEY, Objects::nonNull, old -> createRow(old.amount() + 1), createRow(2));
 
     assertThatThrownBy(
             checkHistory(3, 3, createCommitted(2, returnsTwo), createCommitted(3, returnsTwo)))
@@ -49,7 +50,8 @@ class SerialReplayTest {
 
   @Test
   void requiresEachAcknowledgedCommit() {
-    Transaction addition = createUnplaced(Outcome.COMMITTED_AT_UNKNOWN_VERSION, amount -> amount + 1);
+    Transaction addition =
+        createUnplaced(Outcome.COMMITTED_AT_UNKNOWN_VERSION, amount -> amount + 1);
 
     assertThatCode(checkHistory(2, 2, addition)).doesNotThrowAnyException();
     assertThatThrownBy(checkHistory(2, 1, addition)).isInstanceOf(AssertionError.class);

@@ -133,7 +133,7 @@ public final class CompactionPlanner {
               .count();
       boolean isStream = table.pollSustainedRowCount() >= FLUSH_ROW_COUNT / 2;
       int flushRowCount = isStream ? STREAM_FLUSH_ROW_COUNT : FLUSH_ROW_COUNT;
- if (rowCount >= Limits.getLimit("flush rows", 4, flushRowCount)
+      if (rowCount >= Limits.getLimit("flush rows", 4, flushRowCount)
           || (rowCount * 2 > recent.getRowCount()
               && (remainingBytes > targetBytes || recent.estimateStoredBytes() >= FLUSH_BYTES))) {
         flushes.add(

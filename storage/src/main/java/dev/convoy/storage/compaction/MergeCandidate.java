@@ -27,6 +27,10 @@ record MergeCandidate(
   boolean hasCollectablePercent(int percent) {
     int rowCount = stored.segment().getRowCount();
     return collectableRowCount
-        >= Math.min(rowCount, Math.max(Limits.getLimit("collectable rows", 1, MIN_COLLECTABLE_ROW_COUNT), (long) rowCount * percent / 100));
+        >= Math.min(
+            rowCount,
+            Math.max(
+                Limits.getLimit("collectable rows", 1, MIN_COLLECTABLE_ROW_COUNT),
+                (long) rowCount * percent / 100));
   }
 }
