@@ -33,3 +33,29 @@ An open range first grew with its distance from the histogram up to 25% of the t
 
 ## Measurements
 
+`bench/measure_stale_statistics.py` on three one-core nodes with 12 shards, on three cores that other work also used. Each cell has the medians of seven executions
+in two runs. The new build had the first two layers. Under this contention equal runs differ up to fourfold in CPU time, so compare bytes and timeouts.
+
+| Query on unanalyzed rows | 0.3.1, at once | New, at once | New, 10 s later | New, after `ANALYZE` |
+|---|---|---|---|---|
+| q02, 200,000 new rows after 7 million: MB sent | 2.60, 2.59 | 0.62, 0.62 | 0.62, 0.62 | 0.62, 0.61 |
+| The same: CPU ms | 140, 563 | 122, 229 | 78, 165 | 71, 173 |
+| Band join, 80,000 new rows after a million: ms | Over 8,000 | 36, 80 | 26, 64 | 18, 39 |
+| The same, with an equality on a new key | Over 8,000 | 40, **over 8,000** | 28, 68 | 19, 41 |
+| The same, for a new tenant | Over 8,000 | 30, 46 | 20, 49 | 20, 42 |
+
+The third layer by itself: a band join of 30,000 uncommitted rows, estimated at one, compared all pairs in 6.8 s. It now restarts as a range join.
+
+**Cost.** On the same cluster, one minute of 2,500 inserts and 1,250 updates a second into 7 million rows published statistics three times, after 4, 9 and 23 s.
+The nodes used 98.7 core-seconds, against 92.6 with 0.3.1 (one run each, a third of it JIT compilation). The threads that collect statistics were not among the 21 busiest groups, so they used under 0.5 s.
+
+**The charging load** (one node, two cores, 40,000 sessions a day, one run each) had equal answers. Its medians were 16.7 against 15.9 ms for the portal, and 51 against 47 ms for the dashboard.
+Batches of changes overloaded both builds at 125 to 150 rows a second, so this shows only that no large regression occurred.
+
+## Open
+
+A key that becomes frequent is unknown until the next refresh, which takes seconds, or until its transaction commits. A band join with an equality on it is quadratic meanwhile: the timeout above.
+A lower limit for the rows of one key was tried, and did not help, because the plan gathers its inputs, and only hash exchanges count keys.
+The hash join should detect a long chain of one key itself.
+
+No run had more than three nodes, or a leader change during a refresh.
