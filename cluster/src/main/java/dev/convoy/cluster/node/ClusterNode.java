@@ -6,6 +6,7 @@ import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
@@ -122,12 +123,22 @@ public final class ClusterNode implements Cluster {
             nodeId,
             config.clusterIdAssignment(),
             transport.getAdmission()::getTable);
-    logVerifier = new ShardLogVerifier(config.dataDirectory(), transport);
+
     Evidence evidence = directory.readEvidence();
     ProcessTable savedProcesses = directory.readProcesses(evidence.knowledge().clusterId());
     transport.getAdmission().open(savedProcesses);
-    topology =
-        new TopologyCache(transport, directory.readTopology().orElse(seed), config.initialNodes());
+    Topology savedTopology = directory.readTopology().orElse(seed);
+    UpgradeBarrier barrier =
+        new UpgradeBarrier(config, transport, savedTopology, evidence.knowledge().retiredIds());
+    try {
+      barrier.awaitMembers(directory.getFormatVersion());
+      directory.prepareFiles();
+    } catch (IOException | RuntimeException failure) {
+      directory.close();
+      throw failure;
+    }
+    logVerifier = new ShardLogVerifier(config.dataDirectory(), transport);
+    topology = new TopologyCache(transport, savedTopology, config.initialNodes());
     leaders = new LeaderClient(transport, this::listCandidateIds);
     exchange =
         new PeerStateExchange(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
@@ -262,7 +273,10 @@ public final class ClusterNode implements Cluster {
     return known.hasGroup(groupId) ? known.getGroup(groupId).listHostIds() : List.of(nodeId);
   }
 
-  /** Starts a node, which recovers in the background. The caller closes {@code transport} later. */
+  /**
+   * Starts a node, which recovers in the background. Blocks at the {@link UpgradeBarrier}. The
+   * caller closes {@code transport} later.
+   */
   public static ClusterNode start(
       ClusterConfig config,
       Transport transport,
@@ -365,11 +379,13 @@ public final class ClusterNode implements Cluster {
           scans.expireCursors();
           indexBuilder.resumeBuilds();
         });
+    threads.repeat("retention", COMPACTION_INTERVAL, health::checkRetention);
     repeatOnMetadataLeader("resharding", STATISTICS_INTERVAL, resharder::resumeResharding);
     repeatOnMetadataLeader(
         "snapshot-expiry",
-        Duration.ofMinutes(1),
-        _ -> getRetainedSnapshots().releaseExpiredSnapshots());
+        COMPACTION_INTERVAL,
+        state ->
+            getRetainedSnapshots().releaseExpiredSnapshots(state.getContents(), describeHorizon()));
     repeatOnMetadataLeader(
         "loss-recovery",
         COMPACTION_INTERVAL,
@@ -531,6 +547,11 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
+  public HorizonStatus describeHorizon() {
+    return health.getHorizon();
+  }
+
+  @Override
   public List<ClusterStatus.ZoneStatus> describeKnownZones() {
     return health.describeKnownZones();
   }
@@ -590,7 +611,8 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public Map<String, Long> getMetrics() {
-    return new ClusterMetrics(gateway, leaders, replicas, shardService, metadataService)
+    return new ClusterMetrics(
+            gateway, leaders, replicas, shardService, metadataService, describeHorizon())
         .collectMetrics();
   }
 

@@ -2,6 +2,7 @@ package dev.convoy.distributed.worker;
 
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.ShardOpener;
+import dev.convoy.runtime.Limits;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Endpoint;
@@ -9,7 +10,6 @@ import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * rows, takes long or fails; the coordinator then runs a query.
  */
 public final class FetchService {
-  /** The root of the request's program is the input of the fetch, and its layout has no worker. */
+  /** The request's template is the input of the fetch, and its layout has no worker. */
   public static final Endpoint<AttemptStart, Reply> ENDPOINT =
       new Endpoint<>("query.fetch", TrafficClass.INTERACTIVE, AttemptStart.class, Reply.class);
 
@@ -47,8 +47,7 @@ public final class FetchService {
 
   /** Blocks. */
   Reply serveRequest(AttemptStart request) {
-    AttemptStart.Program program =
-        RecordCodec.decode(request.encodedProgram(), AttemptStart.Program.class);
+    AttemptStart.Program program = registry.getTemplates().loadProgram(request);
     NodeAttempt attempt = registry.startForPeer(request.attemptId(), program, Map.of());
 
     List<byte[]> batches = null;
@@ -93,7 +92,7 @@ public final class FetchService {
         ByteWriter output = new ByteWriter();
         BatchCodec.write(batch, output);
         byteCount += output.getSize();
-        if (byteCount > MAX_REPLY_BYTES) {
+        if (byteCount > Limits.getLimit("fetch reply bytes", 256, MAX_REPLY_BYTES)) {
           return Optional.empty();
         }
         batches.add(output.toByteArray());

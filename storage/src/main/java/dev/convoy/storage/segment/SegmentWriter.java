@@ -2,6 +2,7 @@ package dev.convoy.storage.segment;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
@@ -9,13 +10,13 @@ import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BytesVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes segments. Equal input gives equal bytes. */
 public final class SegmentWriter {
@@ -51,15 +52,17 @@ public final class SegmentWriter {
    *
    * @param rows at least one row: the table's columns, the row ids and the commit versions
    * @param rowIdRanges a superset of the row ids, as a few ranges
-   * @param indexedTable the stored columns, or null to write no {@link PositionIndex}
+   * @param table the stored columns
    */
   public static void writeSegment(
       Batch rows,
       RowLayout layout,
       ValueSet rowIdRanges,
-      @Nullable TableDescriptor indexedTable,
+      TableDescriptor table,
+      SegmentFormat format,
       ByteWriter output) {
-    ColumnWriter writer = new ColumnWriter(layout, indexedTable != null, output);
+    boolean isIndexed = format != SegmentFormat.UNINDEXED;
+    ColumnWriter writer = new ColumnWriter(layout, isIndexed, output);
     List<ColumnHeader> columns = new ArrayList<>();
     SubkeySummaries subkeys = new SubkeySummaries(layout);
     int valueCount = rows.getColumnCount() - 2;
@@ -83,25 +86,73 @@ public final class SegmentWriter {
     List<KeySummary> summaries =
         ImmutableLists.concatenate(List.of(summary), subkeys.writeAll(values, summary, output));
     List<PositionIndex> indexes =
-        indexedTable == null
-            ? List.of()
-            : new PositionIndexWriter(layout, output)
-                .writeIndexes(indexedTable, rows, columns, distinctCounts);
-    int offset = output.getSize();
+        isIndexed
+            ? new PositionIndexWriter(layout, output)
+                .writeIndexes(table, rows, columns, distinctCounts)
+            : List.of();
     new SegmentHeader(
-            estimateDecodedBytes(rows),
-            layout.orderOrdinal(),
-            layout.clusteringOrdinal(),
-            IntStream.concat(IntStream.of(0), Arrays.stream(layout.blockEnds())).toArray(),
-            rowIdRanges,
+            describeLayout(layout, estimateDecodedBytes(rows), rowIdRanges),
+            isConsecutive((LongVector) rows.getVector(valueCount).flatten(), layout),
             columns.toArray(ColumnHeader[]::new),
             inversions,
             summaries,
             indexes)
-        .write(output);
-    output.writeInt(Chunk.finish(output, offset).length());
-    output.writeInt(
-        indexedTable == null ? Segment.UNINDEXED_FORMAT_VERSION : Segment.FORMAT_VERSION);
-    output.writeInt(Segment.MAGIC);
+        .write(format, output);
+  }
+
+  /**
+   * Appends a segment to the empty {@code output} that has no table column, row ids of 0, and the
+   * non-empty {@code versions} in their order. All blocks but the last are full.
+   */
+  public static void writeVersions(LongVector versions, ByteWriter output) {
+    int rowCount = versions.getRowCount();
+    RowLayout layout =
+        new RowLayout(
+            IntStream.range(0, rowCount).toArray(),
+            IntStream.rangeClosed(1, Math.ceilDiv(rowCount, Batch.MAX_ROW_COUNT))
+                .map(blockCount -> Math.min(rowCount, blockCount * Batch.MAX_ROW_COUNT))
+                .toArray(),
+            RowLayout.NONE,
+            RowLayout.NONE,
+            false);
+    LongVector rowIds = new LongVector(SqlType.BIGINT);
+    rowIds.reset(rowCount);
+    ColumnWriter writer = new ColumnWriter(layout, true, output);
+    ColumnHeader[] columns = {
+      writer.writeColumn(rowIds, ColumnWriter.Role.ROW_ID),
+      writer.writeColumn(versions, ColumnWriter.Role.VERSION)
+    };
+    new SegmentHeader(
+            describeLayout(
+                layout,
+                estimateDecodedBytes(new Batch(rowCount, rowIds, versions)),
+                ValueSet.ofRange(0, 0)),
+            false,
+            columns,
+            List.of(),
+            List.of(KeySummary.NONE),
+            List.of())
+        .write(SegmentFormat.SECTIONED, output);
+  }
+
+  private static SegmentHeader.Layout describeLayout(
+      RowLayout layout, long decodedByteCount, ValueSet rowIdRanges) {
+    return new SegmentHeader.Layout(
+        decodedByteCount,
+        layout.orderOrdinal(),
+        layout.clusteringOrdinal(),
+        IntStream.concat(IntStream.of(0), Arrays.stream(layout.blockEnds())).toArray(),
+        rowIdRanges);
+  }
+
+  private static boolean isConsecutive(LongVector rowIds, RowLayout layout) {
+    long[] ids = rowIds.getValues();
+    int[] rows = layout.rows();
+    for (int position = 1; position < rows.length; position++) {
+      if (ids[rows[position]] != ids[rows[0]] + position) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -138,6 +138,11 @@ public final class SegmentFiles {
     return storedBytes.get();
   }
 
+  /** Returns the size of the retired files that pins keep. */
+  public synchronized long measurePinnedBytes() {
+    return retired.values().stream().flatMap(List::stream).mapToLong(Segment::getByteCount).sum();
+  }
+
   public long getDeletedBytes() {
     return deletedBytes.get();
   }
@@ -158,11 +163,16 @@ public final class SegmentFiles {
 
   /** Deletes {@code segments}, which no table lists any more, once all current pins are closed. */
   void retire(List<StoredSegment> segments) {
+    retireFiles(segments.stream().flatMap(StoredSegment::streamFiles).toList());
+  }
+
+  /** As {@link #retire}, for single files. */
+  void retireFiles(List<Segment> segments) {
     if (segments.isEmpty()) {
       return;
     }
     synchronized (this) {
-      retired.put(generation++, segments.stream().map(StoredSegment::segment).toList());
+      retired.put(generation++, segments);
     }
     deleteUnpinned();
   }
