@@ -144,7 +144,8 @@ final class PrepareAttempts {
       case CommandResult.Conflict _ -> throw SqlException.createConcurrentUpdate(null);
       case CommandResult.Blocked _, CommandResult.Locked _ -> {
         var _ =
-            CompletableFuture.runAsync(() -> sendAfterLock(commandResult), Thread::startVirtualThread)
+            CompletableFuture.runAsync(
+                    () -> sendAfterLock(commandResult), Thread::startVirtualThread)
                 .whenComplete((_, cause) -> failIfPresent(cause));
       }
     }
@@ -184,11 +185,17 @@ final class PrepareAttempts {
     delayRepetition(blocked);
     checkRequest();
     // Rows that are only checked must not keep their writers waiting.
-    long[] keys = write.checkedRowIds().length > 0 ? new long[0] : Objects.requireNonNullElse(write.lockKeys(), new long[0]);
+    long[] keys =
+        write.checkedRowIds().length > 0
+            ? new long[0]
+            : Objects.requireNonNullElse(write.lockKeys(), new long[0]);
     RowLockRequest.Target target =
         new RowLockRequest.Target(keys, blocked, null, List.of(), 0, false);
     if (!rowLocks.lockKeys(
-        write.statementNumber(), Map.of(shardId, target), createPolicy(), expectsLock() ? LOST_LOCK_DELAY : null)) {
+        write.statementNumber(),
+        Map.of(shardId, target),
+        createPolicy(),
+        expectsLock() ? LOST_LOCK_DELAY : null)) {
       throw createLostLockFailure();
     }
     if (backoffMillis == 0) {

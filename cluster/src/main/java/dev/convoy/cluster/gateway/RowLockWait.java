@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import java.time.Duration;
 import dev.convoy.cluster.gateway.RowLockClient.Hold;
 import dev.convoy.cluster.gateway.RowLockRequest.Progress;
 import dev.convoy.cluster.lock.LockStatus;
@@ -10,6 +9,7 @@ import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,8 +74,10 @@ final class RowLockWait implements AutoCloseable {
   }
 
   /**
-   * Returns the grants by group id. Returns null once another transaction has held a key for {@code holderTimeout}, if that is given, or at once with a lock timeout. Until then the wait is neither shown nor part of a deadlock. Throws 55P03 after the lock timeout, and
-   * 40001 to break a deadlock.
+   * Returns the grants by group id. Returns null once another transaction has held a key for {@code
+   * holderTimeout}, if that is given, or at once with a lock timeout. Until then the wait is
+   * neither shown nor part of a deadlock. Throws 55P03 after the lock timeout, and 40001 to break a
+   * deadlock.
    */
   @Nullable Map<Integer, RowLockProtocol.Grant> awaitGrants(@Nullable Duration holderTimeout) {
     while (true) {

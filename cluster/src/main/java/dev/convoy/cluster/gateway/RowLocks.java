@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -15,6 +14,7 @@ import dev.convoy.cluster.shard.RowLockProtocol.Grant;
 import dev.convoy.runtime.Limits;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.Cancellation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -147,7 +147,12 @@ final class RowLocks {
       boolean isHeld = false;
       try (RowLockWait wait = createWait(request, createStatementPolicy(plan.getTableName()))) {
         while (!isHeld && replaced != request) {
-          Map<Integer, Grant> grants = wait.awaitGrants(neededReads == null ? null : SELECTION_DELAY.plus(SELECTION_DELAY_PER_KEY.multipliedBy(countKeys(reads))));
+          Map<Integer, Grant> grants =
+              wait.awaitGrants(
+                  neededReads == null
+                      ? null
+                      : SELECTION_DELAY.plus(
+                          SELECTION_DELAY_PER_KEY.multipliedBy(countKeys(reads))));
           if (grants == null) {
             List<KeyedRead> needed = requireNonNull(neededReads).get();
             neededReads = null;
@@ -194,7 +199,8 @@ final class RowLocks {
   }
 
   /**
-   * Locks keys until the current statement ends, and reads nothing. Returns false after {@code holderTimeout}; see {@link RowLockWait#awaitGrants}.
+   * Locks keys until the current statement ends, and reads nothing. Returns false after {@code
+   * holderTimeout}; see {@link RowLockWait#awaitGrants}.
    */
   boolean lockKeys(
       int statementNumber,

@@ -41,8 +41,8 @@ public final class RowKeys {
   private static long[] hashColumns(TableDescriptor table, Batch rows, int[] indexes) {
     long[] keys = new long[rows.getRowCount()];
     if (indexes.length > 0) {
- new VectorHasher().hashRows(rows, indexes, keys);
-}
+      new VectorHasher().hashRows(rows, indexes, keys);
+    }
     long tableHash = VectorHasher.hashLong(table.tableId());
     Arrays.setAll(keys, row -> VectorHasher.combineHashes(tableHash, keys[row]));
     return keys;

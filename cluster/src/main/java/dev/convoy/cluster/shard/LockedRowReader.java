@@ -76,7 +76,7 @@ final class LockedRowReader {
               writer -> !writer.equals(request.transaction()) && !committed.contains(writer));
       Batch keys =
           tables.stream()
-              .filter(table -> table.read() == read)
+              .filter(table -> table.read().equals(read))
               .map(TableKeys::keys)
               .findFirst()
               .orElse(null);

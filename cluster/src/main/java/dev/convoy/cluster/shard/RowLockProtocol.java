@@ -49,7 +49,8 @@ public final class RowLockProtocol {
    * @param attempt a higher one withdraws the grant of the same request, and queues it again
    * @param rank the lowest is served first
    * @param keys ascending and distinct; see {@link dev.convoy.cluster.lock.RowKeys}
-   * @param blocker a {@link CommandResult.Blocked} or {@link CommandResult.Locked} for whose release the grant also waits
+   * @param blocker a {@link CommandResult.Blocked} or {@link CommandResult.Locked} for whose
+   *     release the grant also waits
    * @param token the snapshot and the own prepares that the rows include; null without reads
    */
   @Tag("AcquireRowLocks")

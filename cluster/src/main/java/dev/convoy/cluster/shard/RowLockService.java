@@ -162,7 +162,7 @@ public final class RowLockService {
       throw shards.createNotLeader(groupId);
     }
     Leadership current = leaderships.get(groupId);
-    return current != null && current.replica == replica && current.term == term
+    return current != null && current.replica.equals(replica) && current.term == term
         ? current
         : startLeadership(groupId, replica, term);
   }
@@ -170,7 +170,7 @@ public final class RowLockService {
   private synchronized Leadership startLeadership(
       int groupId, RunningReplica<ShardState> replica, long term) {
     Leadership previous = leaderships.get(groupId);
-    if (previous != null && previous.replica == replica && previous.term >= term) {
+    if (previous != null && previous.replica.equals(replica) && previous.term >= term) {
       return previous;
     }
     if (previous != null) {

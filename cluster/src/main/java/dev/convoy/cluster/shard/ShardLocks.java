@@ -104,7 +104,6 @@ final class ShardLocks {
     boolean hasWaited;
     long byteCount;
 
-
     Lock(Acquire request, long[] keys) {
       this.request = request;
       claim = new Claim<>(request.transaction(), request.rank(), keys, this);
@@ -115,7 +114,8 @@ final class ShardLocks {
    * @param rejection null if the entry may be proposed
    * @param unapplied the arguments for {@link #markApplied}
    */
-  record Admission(CommandResult.@Nullable Locked rejection, List<CompletableFuture<Void>> unapplied) {}
+  record Admission(
+      CommandResult.@Nullable Locked rejection, List<CompletableFuture<Void>> unapplied) {}
 
   /** What a granted request reads, outside the monitor. */
   private record ReadState(
@@ -473,7 +473,8 @@ final class ShardLocks {
   }
 
   /**
-   * Returns the lock of a row that the admitted {@code rangeDelete} would delete, or null. May block.
+   * Returns the lock of a row that the admitted {@code rangeDelete} would delete, or null. May
+   * block.
    */
   CommandResult.@Nullable Locked findLockInRange(ShardCommand.Prepare rangeDelete) {
     List<Acquire> granted;

@@ -148,7 +148,8 @@ final class KeyLockTableTest {
       int choice = claims.isEmpty() ? 0 : random.nextInt(claims.size() < 12 ? 0 : 2, 5);
       Claim<String> claim = choice < 2 ? null : claims.get(random.nextInt(claims.size()));
       if (claim == null) {
-        long[] keys = RowKeys.sortDistinct(random.longs(random.nextInt(1, 5), 0, keyCount).toArray());
+        long[] keys =
+            RowKeys.sortDistinct(random.longs(random.nextInt(1, 5), 0, keyCount).toArray());
         claims.add(addClaim(Character.toString('a' + random.nextInt(8)), rank, keys));
         ranks.put(claims.getLast(), rank);
       } else if (choice == 2) {

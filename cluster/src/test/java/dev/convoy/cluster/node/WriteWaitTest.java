@@ -109,7 +109,10 @@ final class WriteWaitTest {
               start(
                   isRangeDelete
                       ? () -> writer.tryDeleteRange(accounts.table(), 0, 0, 1)
-                      : () -> {accounts.addToBalance(writer, 0, 5); writer.flush();}))
+                      : () -> {
+                        accounts.addToBalance(writer, 0, 5);
+                        writer.flush();
+                      }))
           .succeedsWithin(TIMEOUT)
           .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
     }

@@ -1,12 +1,12 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.RowPolicy.Command;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -179,7 +179,11 @@ final class WriteBinder {
    * executor skips the rows that repeat a key, in {@code rowOrder}.
    */
   record Conflicts(
-      Column isWritten, List<ConflictKey> keys, boolean mayRepeatKeys, boolean updatesRows, List<SortKey> rowOrder) {}
+      Column isWritten,
+      List<ConflictKey> keys,
+      boolean mayRepeatKeys,
+      boolean updatesRows,
+      List<SortKey> rowOrder) {}
 
   /** {@code conflicts} is null without ON CONFLICT. */
   BoundStatement.Write createWrite(
@@ -241,7 +245,7 @@ final class WriteBinder {
         List.copyOf(returningNames),
         conflicts == null ? List.of() : conflicts.keys(),
         conflicts != null && conflicts.mayRepeatKeys(),
- conflicts != null && !conflicts.updatesRows(),
+        conflicts != null && !conflicts.updatesRows(),
         keepsKeys);
   }
 }

@@ -121,7 +121,11 @@ public final class LocalPlan {
     while (true) {
       List<Batch> outputs = new ArrayList<>();
       ((LookupJoin) steps.get(lookupIndex))
-          .joinAll(inputs, run, pairs -> applySteps(laterSteps, pairs, run), rows -> addCopy(rows, outputs, run));
+          .joinAll(
+              inputs,
+              run,
+              pairs -> applySteps(laterSteps, pairs, run),
+              rows -> addCopy(rows, outputs, run));
       if (!run.needsRepetition(outputs.stream().mapToInt(Batch::getRowCount).sum())) {
         return outputs;
       }

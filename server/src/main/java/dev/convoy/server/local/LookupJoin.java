@@ -1,11 +1,9 @@
 package dev.convoy.server.local;
 
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import dev.convoy.server.local.LocalEnvironment.Locking;
 import dev.convoy.cluster.LockedRows;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.server.local.LocalEnvironment.Locking;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -19,6 +17,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

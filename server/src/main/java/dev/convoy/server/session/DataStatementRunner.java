@@ -186,7 +186,8 @@ final class DataStatementRunner {
   private static void lockRowsForRetry(
       Statement.Bindable statement, List<Constant> parameters, StatementContext context) {
     if (context.bindStatement(statement, parameters) instanceof BoundStatement.Write write
-        && write.deletesRows() && !write.skipsConflicts()) {
+        && write.deletesRows()
+        && !write.skipsConflicts()) {
       new RetryLocks(context).lockRows(write);
     }
   }

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import java.util.function.Consumer;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
@@ -22,6 +21,7 @@ import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.Vector;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.optimizer.binder.BoundStatement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -9,6 +8,7 @@ import dev.convoy.cluster.LockedRows;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
@@ -53,8 +53,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows by primary key for a local plan, and locks those of the target of {@code write}. One query
- * reads the shards whose direct lookup fails.
+ * Reads rows by primary key for a local plan, and locks those of the target of {@code write}. One
+ * query reads the shards whose direct lookup fails.
  */
 record KeyLookup(StatementContext context, BoundStatement.@Nullable Write write)
     implements LocalEnvironment {

@@ -1,6 +1,5 @@
 package dev.convoy.storage.write;
 
-
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.TransactionId;
