@@ -68,9 +68,11 @@ public final class RowKeys {
 
   /** Both arrays are ascending. */
   public static boolean intersect(long[] first, long[] second) {
-    long[] longer = first.length > second.length ? first : second;
-    for (long key : longer == first ? second : first) {
-      if (Arrays.binarySearch(longer, key) >= 0) {
+    if (first.length > second.length) {
+      return intersect(second, first);
+    }
+    for (long key : first) {
+      if (Arrays.binarySearch(second, key) >= 0) {
         return true;
       }
     }

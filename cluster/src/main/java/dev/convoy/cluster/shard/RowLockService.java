@@ -125,7 +125,7 @@ public final class RowLockService {
         return leadership.rejectEntry(entry, admission.rejection());
       }
     }
-    List<CompletableFuture<Void>> unapplied = admission.unapplied();
+    List<UnlockedWrites.Unapplied> unapplied = admission.unapplied();
     if (unapplied.isEmpty()) {
       return proposal.get();
     }

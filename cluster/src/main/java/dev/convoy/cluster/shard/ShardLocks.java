@@ -115,7 +115,7 @@ final class ShardLocks {
    * @param unapplied the arguments for {@link #markApplied}
    */
   record Admission(
-      CommandResult.@Nullable Locked rejection, List<CompletableFuture<Void>> unapplied) {}
+      CommandResult.@Nullable Locked rejection, List<UnlockedWrites.Unapplied> unapplied) {}
 
   /** What a granted request reads, outside the monitor. */
   private record ReadState(
@@ -457,7 +457,7 @@ final class ShardLocks {
         unlocked.add(write);
       }
     }
-    List<CompletableFuture<Void>> unapplied = new ArrayList<>();
+    List<UnlockedWrites.Unapplied> unapplied = new ArrayList<>();
     for (LockSet write : unlocked) {
       unapplied.add(unlockedWrites.addUnapplied(write));
     }
@@ -465,11 +465,11 @@ final class ShardLocks {
   }
 
   /** Call once the entry of an {@link Admission} is applied, or has failed. */
-  void markApplied(List<CompletableFuture<Void>> unapplied) {
+  void markApplied(List<UnlockedWrites.Unapplied> unapplied) {
     synchronized (this) {
       unapplied.forEach(unlockedWrites::markApplied);
     }
-    unapplied.forEach(end -> end.complete(null));
+    unapplied.forEach(prepare -> prepare.end.complete(null));
   }
 
   /**

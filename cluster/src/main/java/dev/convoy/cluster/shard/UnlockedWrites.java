@@ -6,7 +6,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.replica.ReplicaStore;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,10 +22,21 @@ final class UnlockedWrites {
 
   private final ReplicaStore store;
 
-  /** The prepares that are not yet applied, by the future that completes when they are. */
-  private final Map<CompletableFuture<Void>, LockSet> unapplied = new LinkedHashMap<>();
+  private final Set<Unapplied> unapplied = new LinkedHashSet<>();
 
   private final Map<TransactionId, Set<Long>> tableIdsByTransaction = new HashMap<>();
+
+  /** A prepare that is on its way into the log. */
+  static final class Unapplied {
+    final LockSet write;
+
+    /** The caller completes it after {@link #markApplied}. */
+    final CompletableFuture<Void> end = new CompletableFuture<>();
+
+    private Unapplied(LockSet write) {
+      this.write = write;
+    }
+  }
 
   UnlockedWrites(ReplicaStore store) {
     this.store = store;
@@ -34,18 +45,15 @@ final class UnlockedWrites {
     }
   }
 
-  /** The caller completes the result after {@link #markApplied}. */
-  CompletableFuture<Void> addUnapplied(LockSet write) {
-    CompletableFuture<Void> end = new CompletableFuture<>();
-    unapplied.put(end, write);
-    return end;
+  Unapplied addUnapplied(LockSet write) {
+    Unapplied prepare = new Unapplied(write);
+    unapplied.add(prepare);
+    return prepare;
   }
 
-  void markApplied(CompletableFuture<Void> end) {
-    LockSet write = unapplied.remove(end);
-    if (write != null) {
-      addPending(write.transaction(), write.tableId());
-    }
+  void markApplied(Unapplied prepare) {
+    unapplied.remove(prepare);
+    addPending(prepare.write.transaction(), prepare.write.tableId());
   }
 
   /** Call when {@code transaction} gives up locks under which it may have prepared writes. */
@@ -65,13 +73,13 @@ final class UnlockedWrites {
 
   /** Returns the end of an unapplied prepare that may write a row of {@code request}, or null. */
   @Nullable CompletableFuture<Void> findUnapplied(Acquire request) {
-    for (Map.Entry<CompletableFuture<Void>, LockSet> entry : unapplied.entrySet()) {
-      LockSet write = entry.getValue();
+    for (Unapplied prepare : unapplied) {
+      LockSet write = prepare.write;
       long[] keys = write.keys();
       if (!write.transaction().equals(request.transaction())
           && readsTable(request, write.tableId())
           && (keys == null || RowKeys.intersect(keys, request.keys()))) {
-        return entry.getKey();
+        return prepare.end;
       }
     }
     return null;
