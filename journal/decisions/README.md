@@ -76,6 +76,7 @@
 ## Recovery
 
 - [An explicit cluster id for directories that have none](recovery/cluster_id_assignment.md)
+- [Two histories never mix](recovery/two_histories.md)
 - [The last commit in shared memory](recovery/commits_in_shared_memory.md)
 - [A surviving log whose other voters have left](recovery/departed_voters_after_a_loss.md)
 - [Disk errors](recovery/disk_errors.md)

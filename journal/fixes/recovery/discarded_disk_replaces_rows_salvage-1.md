@@ -1,6 +1,6 @@
 # salvage-1: a disk of a discarded history replaced later rows
 
-Found by independent test, salvage-1. It is open: two attempts to fix it have failed.
+Found by independent test, salvage-1. Fixed in 0.4.0, after two attempts had failed.
 
 **Symptom.** All nodes were restored unnoticed ([N1](all_nodes_restored_N1.md)), and took 9 inserts. One node then got back its disk from before the restore, and the operator accepted the reported loss.
 On node processes, 6 of the 9 rows disappeared, and `convoy.data_loss` was empty. It needs a restart between the backup and the restore, which gives the discarded shards later terms.
@@ -17,8 +17,6 @@ The rule also cannot tell this case from an operator who returns the newest disk
 **Rejected.** A new metadata era at each start from copied directories would order the histories, but it skips 2^40 values of every `bigint` sequence when directories are only moved, and misses images.
 A recovered table for every log that is behind would copy whole shards after each ordinary loss.
 
-**Not tried.** One durable choice of a history at the acceptance, which every group follows. Each shard log would have to name the metadata history in which it was written, which changes the format.
+**Fix.** [The operator chooses one history](../../decisions/recovery/two_histories.md), and the nodes of the other are kept out.
 
-**Test.** The last check of `DiscardedDiskTest.servesOneHistoryIfAllOfItsTermsAreLater` is expected to fail. No test covers the case of equal terms.
-
-**Cost.** None.
+**Test.** `DiscardedDiskTest`.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnations the last processes of each peer, oldest first, by node id
  * @param storedPositions see {@link HistoryTracker#getStoredPositions}
  * @param registrationNonces unused; it is part of the stored layout
+ * @param branch null in the file of an earlier release
  */
 @Tag("Evidence")
 public record Evidence(
@@ -22,9 +23,10 @@ public record Evidence(
     HistoryMark mark,
     Map<Integer, List<Long>> incarnations,
     @Appended @Nullable Map<Integer, LogPosition> storedPositions,
-    @Appended @Nullable Set<Long> registrationNonces) {
+    @Appended @Nullable Set<Long> registrationNonces,
+    @Appended @Nullable HistoryBranch branch) {
   public static final Evidence NONE =
-      new Evidence(ClusterKnowledge.NONE, HistoryMark.NONE, Map.of(), Map.of(), null);
+      new Evidence(ClusterKnowledge.NONE, HistoryMark.NONE, Map.of(), Map.of(), null, null);
 
   /** Throws XX001 if this evidence has another cluster id. */
   public Evidence withClusterId(long clusterId) {
@@ -33,6 +35,7 @@ public record Evidence(
         mark,
         incarnations,
         storedPositions,
-        null);
+        null,
+        branch);
   }
 }

@@ -5,12 +5,15 @@ import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What one node knows about the history of the metadata group. Thread-safe. */
 public final class HistoryTracker {
@@ -18,6 +21,8 @@ public final class HistoryTracker {
   private final Map<Integer, LogPosition> storedPositions;
   private volatile ClusterKnowledge knowledge;
   private volatile HistoryMark mark;
+  private volatile HistoryBranch branch;
+  private volatile boolean isBranchDiscarded;
   private volatile boolean isMarkVerified;
   private volatile boolean isFirstProcess;
   private volatile ClusterVersion clusterVersion = ClusterVersion.MIN_SUPPORTED;
@@ -26,6 +31,7 @@ public final class HistoryTracker {
     this.topology = topology;
     knowledge = saved.knowledge();
     mark = saved.mark();
+    branch = Objects.requireNonNullElse(saved.branch(), HistoryBranch.NONE);
     storedPositions = new HashMap<>(Objects.requireNonNullElse(saved.storedPositions(), Map.of()));
   }
 
@@ -80,7 +86,42 @@ public final class HistoryTracker {
   }
 
   synchronized Evidence captureEvidence(Map<Integer, List<Long>> incarnations) {
-    return new Evidence(getKnowledge(), mark, incarnations, getStoredPositions(), null);
+    return new Evidence(getKnowledge(), mark, incarnations, getStoredPositions(), null, branch);
+  }
+
+  public HistoryBranch getBranch() {
+    return branch;
+  }
+
+  /** Returns whether a leader has answered from a branch that conflicts with this node's. */
+  public boolean isBranchDiscarded() {
+    return isBranchDiscarded;
+  }
+
+  /**
+   * Follows the branch of a leader's reply. Throws XX001, and keeps the node's own branch, if the
+   * two conflict; a leader that has accepted a loss no longer checks the marks from before it.
+   *
+   * @param terms null if the leader's last term was that of {@link #getBranch} at the request
+   */
+  public synchronized void observeBranch(
+      HistoryMark observed, long version, @Nullable List<HistoryBranch.Term> terms) {
+    HistoryBranch leaderBranch =
+        new HistoryBranch(terms == null ? branch.terms() : terms, observed.position(), version);
+    isBranchDiscarded |= terms != null && branch.conflictsWith(leaderBranch, false);
+    if (isBranchDiscarded) {
+      throw createDiscardedBranchFailure();
+    }
+    if (leaderBranch.getLastTermId() == observed.termId()
+        && branch.end().isBefore(leaderBranch.end())) {
+      branch = leaderBranch;
+    }
+  }
+
+  public static SqlException createDiscardedBranchFailure() {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED,
+        "this node's directory is from another history of the cluster, which a restore of disks has discarded. Stop the node, keep the directory aside, and start it with an empty one");
   }
 
   /** Records the mark in a reply of a leader that has checked this node's own mark. */

@@ -26,4 +26,5 @@ public record PeerState(
     Map<Integer, LogPosition> storedPositions,
     long topologyVersion,
     @Nullable Topology topology,
-    ClusterVersion clusterVersion) {}
+    ClusterVersion clusterVersion,
+    HistoryBranch branch) {}

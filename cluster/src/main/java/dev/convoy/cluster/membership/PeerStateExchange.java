@@ -2,6 +2,7 @@ package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.placement.Topology;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Describes this node's trackers to peers, and merges the peers' states into them. Thread-safe. */
@@ -41,7 +42,22 @@ public final class PeerStateExchange {
         history.getStoredPositions(),
         current.version(),
         current.version() > peerVersions.getOrDefault(receiverId, 0L) ? current : null,
-        history.getClusterVersion());
+        history.getClusterVersion(),
+        history.getBranch());
+  }
+
+  /** Returns whether the branches of two nodes {@link HistoryBranch#conflictsWith conflict}. */
+  public boolean areConflicting(
+      int firstId, HistoryBranch first, int secondId, HistoryBranch second) {
+    if (first.getLastTermId() == second.getLastTermId()) {
+      return false;
+    }
+    Topology current = topology.getTopology();
+    List<Integer> secondGroupIds = current.listHostedGroupIds(secondId);
+    return first.conflictsWith(
+        second,
+        current.listHostedGroupIds(firstId).stream()
+            .anyMatch(id -> id != Topology.METADATA_GROUP_ID && secondGroupIds.contains(id)));
   }
 
   /** Throws XX001, and merges nothing, if the sender belongs to another cluster. */

@@ -12,6 +12,9 @@
  *       nodes have that of the metadata group.
  *   <li><b>Evidence of another history stops service.</b> Each metadata request carries the last
  *       {@link dev.convoy.cluster.membership.HistoryMark} that its node saw.
+ *   <li><b>Two histories never mix.</b> Nodes whose {@link
+ *       dev.convoy.cluster.membership.HistoryBranch}es conflict answer no poll of each other, no
+ *       leader's reply replaces such a branch, and no loss is accepted while both run.
  *   <li><b>No number is reused.</b> A group that may have lost entries enters a new era of terms.
  *       In the metadata group, that also skips versions and ids.
  *   <li><b>Only an operator accepts a known loss</b>, and only once every member has answered or is

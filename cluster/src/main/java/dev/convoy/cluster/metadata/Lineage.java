@@ -1,5 +1,7 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.membership.HistoryBranch;
+import dev.convoy.cluster.membership.HistoryBranch.Term;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.types.Tag;
@@ -21,10 +23,6 @@ final class Lineage {
   private long acceptedEra;
   private long lastShardEra;
   private @Nullable String loss;
-
-  /** The entries from {@code start} on, until the next term, have the random {@code termId}. */
-  @Tag("Term")
-  record Term(long termId, LogPosition start) {}
 
   @Tag("Image")
   record Image(
@@ -55,9 +53,9 @@ final class Lineage {
   /**
    * Starts a term at the current position. Returns whether it brings a new acceptance of a loss.
    */
-  boolean beginTerm(MetadataCommand.BeginTerm command) {
+  boolean beginTerm(MetadataCommand.BeginTerm command, @Nullable Long version) {
     clusterId = clusterId == 0 ? command.clusterId() : clusterId;
-    terms.add(new Term(command.termId(), position));
+    terms.add(new Term(command.termId(), position, version));
     if (terms.size() > MAX_TERM_COUNT) {
       terms.removeFirst();
     }
@@ -71,6 +69,11 @@ final class Lineage {
 
   HistoryMark getMark() {
     return new HistoryMark(clusterId, terms.isEmpty() ? 0 : terms.getLast().termId(), position);
+  }
+
+  List<Term> listLastTerms() {
+    return List.copyOf(
+        terms.subList(Math.max(0, terms.size() - HistoryBranch.MAX_TERM_COUNT), terms.size()));
   }
 
   boolean hasAcceptedLoss() {

@@ -190,6 +190,10 @@ public final class MetadataClient {
   }
 
   private <Q, R> CompletableFuture<R> call(Operation<Q, R> operation, Q request, Duration timeout) {
+    if (history.isBranchDiscarded()) {
+      // A registration would keep the leader from replacing this node's replicas.
+      return CompletableFuture.failedFuture(HistoryTracker.createDiscardedBranchFailure());
+    }
     return leaders
         .call(Topology.METADATA_GROUP_ID, operation.endpoint(), markRequest(request), timeout)
         .thenApply(reply -> decodeReply(operation, reply));
@@ -210,10 +214,15 @@ public final class MetadataClient {
   }
 
   private Marked markRequest(Object request) {
-    return new Marked(localNodeId, history.getMark(), RecordCodec.encode(request));
+    return new Marked(
+        localNodeId,
+        history.getMark(),
+        history.getBranch().getLastTermId(),
+        RecordCodec.encode(request));
   }
 
-  private <R> R decodeReply(Operation<?, R> operation, Marked reply) {
+  private <R> R decodeReply(Operation<?, R> operation, MetadataProtocol.MarkedReply reply) {
+    history.observeBranch(reply.mark(), reply.version(), reply.terms());
     history.observeMark(reply.mark());
     return RecordCodec.decode(reply.body(), operation.replyType());
   }

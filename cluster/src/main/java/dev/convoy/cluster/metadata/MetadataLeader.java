@@ -80,8 +80,8 @@ final class MetadataLeader {
     return commitGate;
   }
 
-  HistoryMark getMark() {
-    return state.getMark();
+  MetadataProtocol.MarkedReply markReply(long knownTermId, byte[] body) {
+    return state.markReply(knownTermId, body);
   }
 
   /**

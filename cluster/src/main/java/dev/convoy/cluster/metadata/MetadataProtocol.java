@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.membership.HistoryBranch;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LeaderClaim;
@@ -35,20 +36,27 @@ final class MetadataProtocol {
 
   private MetadataProtocol() {}
 
-  /** A kind of request. The request and its reply each travel as a {@link Marked}. */
+  /** A kind of request. It travels as a {@link Marked}, and its reply as a {@link MarkedReply}. */
   record Operation<Q, R>(
-      Endpoint<Marked, Marked> endpoint, Class<Q> requestType, Class<R> replyType) {
+      Endpoint<Marked, MarkedReply> endpoint, Class<Q> requestType, Class<R> replyType) {
     Operation(String name, Class<Q> requestType, Class<R> replyType) {
       this(
-          new Endpoint<>(name, TrafficClass.CONTROL, Marked.class, Marked.class),
+          new Endpoint<>(name, TrafficClass.CONTROL, Marked.class, MarkedReply.class),
           requestType,
           replyType);
     }
   }
 
-  /** An encoded message, with the last mark that its sender {@code nodeId} has seen. */
-  @Tag("Marked")
-  record Marked(int nodeId, HistoryMark mark, byte[] body) {}
+  /**
+   * An encoded request, with the last mark that its sender {@code nodeId} has seen.
+   *
+   * @param knownTermId the last term of the sender's {@link HistoryBranch}
+   */
+  record Marked(int nodeId, HistoryMark mark, long knownTermId, byte[] body) {}
+
+  /** {@code terms} is null if the request has named the last of them. */
+  record MarkedReply(
+      HistoryMark mark, long version, @Nullable List<HistoryBranch.Term> terms, byte[] body) {}
 
   /** Old pending transactions of a shard; {@code contended} are those that block others. */
   @Tag("Pending")

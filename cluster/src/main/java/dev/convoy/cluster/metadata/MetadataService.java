@@ -82,7 +82,7 @@ public final class MetadataService {
         (_, request) -> awaitElection().thenCompose(_ -> serve(operation, handler, request)));
   }
 
-  private <Q, R> CompletableFuture<Marked> serve(
+  private <Q, R> CompletableFuture<MetadataProtocol.MarkedReply> serve(
       Operation<Q, R> operation,
       BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler,
       Marked request) {
@@ -90,7 +90,7 @@ public final class MetadataService {
     current.requireEvidence(request.nodeId(), request.mark(), 0);
     return handler
         .apply(current, RecordCodec.decode(request.body(), operation.requestType()))
-        .thenApply(reply -> new Marked(localNodeId, current.getMark(), RecordCodec.encode(reply)));
+        .thenApply(reply -> current.markReply(request.knownTermId(), RecordCodec.encode(reply)));
   }
 
   /**

@@ -282,6 +282,16 @@ public final class MetadataState implements ReplicatedState {
     return lineage.getMark();
   }
 
+  /** Marks {@code body} for a node whose branch ends with the term {@code knownTermId}. */
+  synchronized MetadataProtocol.MarkedReply markReply(long knownTermId, byte[] body) {
+    HistoryMark mark = lineage.getMark();
+    return new MetadataProtocol.MarkedReply(
+        mark,
+        commitLog.getVersion(),
+        mark.termId() == knownTermId ? null : lineage.listLastTerms(),
+        body);
+  }
+
   synchronized boolean verifyMark(HistoryMark mark) {
     return terms.verifyMark(mark);
   }

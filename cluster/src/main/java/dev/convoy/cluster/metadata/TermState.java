@@ -5,6 +5,7 @@ import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ClusterVersion;
 import java.util.Optional;
 
 /**
@@ -39,7 +40,12 @@ final class TermState {
   /** Returns whether the term brings a new acceptance of a loss of metadata entries. */
   boolean beginTerm(MetadataCommand.BeginTerm command) {
     long previousEra = Eras.getEra(lineage.getTerm());
-    boolean isLossAccepted = lineage.beginTerm(command);
+    boolean isLossAccepted =
+        lineage.beginTerm(
+            command,
+            catalog.getClusterVersion().isAtLeast(ClusterVersion.V6)
+                ? commitLog.getVersion()
+                : null);
     long eraCount = Eras.getEra(lineage.getTerm()) - previousEra;
     if (eraCount > 0) {
       Long registrationNumber = command.registrationNumber();

@@ -19,15 +19,21 @@ import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The requests by which nodes find each other and share evidence. They need no metadata leader. */
 final class PeerDirectory extends LocalMembership {
@@ -46,6 +52,10 @@ final class PeerDirectory extends LocalMembership {
   private final HistoryTracker history;
   private final NodeDirectory directory;
   private final MetadataClient metadata;
+
+  /** When each peer last showed a branch that conflicts with this node's. */
+  private final Map<Integer, Long> conflictNanos = new ConcurrentHashMap<>();
+
   private volatile long startNanos = System.nanoTime();
 
   /** A node registers its address only with a leader, whose election may be waiting for it. */
@@ -60,8 +70,9 @@ final class PeerDirectory extends LocalMembership {
   private record PollRequest(
       NodeDescriptor sender, PeerState state, Poll poll, Map<Integer, Long> lossEras) {}
 
-  @Tag("PollReply")
-  private record PollReply(PeerState state, ReplicaStatus status, Map<Integer, Long> lossEras) {}
+  /** {@code status} is null for a node of a conflicting branch. */
+  private record PollReply(
+      PeerState state, @Nullable ReplicaStatus status, Map<Integer, Long> lossEras) {}
 
   PeerDirectory(
       NodeDescriptor localNode,
@@ -86,7 +97,9 @@ final class PeerDirectory extends LocalMembership {
     transport.registerHandler(
         EXCHANGE_STATES,
         (senderId, request) -> {
-          exchange.mergePeerState(senderId, request.state());
+          if (!recordConflict(senderId, request.state())) {
+            exchange.mergePeerState(senderId, request.state());
+          }
           topology.observeAddress(request.sender());
           return CompletableFuture.completedFuture(
               new ExchangeReply(exchange.createPeerState(senderId), topology.listMovedNodes()));
@@ -98,6 +111,9 @@ final class PeerDirectory extends LocalMembership {
   }
 
   private PollReply answerPoll(RaftHost host, int senderId, PollRequest request) {
+    if (recordConflict(senderId, request.state())) {
+      return new PollReply(exchange.createPeerState(senderId), null, Map.of());
+    }
     mergePollState(senderId, request.state());
     metadata.getAcceptedLosses().addShardEras(request.lossEras());
     topology.observeAddress(request.sender());
@@ -108,6 +124,37 @@ final class PeerDirectory extends LocalMembership {
         exchange.createPeerState(senderId),
         host.answerPoll(senderId, request.poll()),
         metadata.getAcceptedLosses().getShardEras());
+  }
+
+  /** Returns whether the peer's branch conflicts with this node's. The two then share nothing. */
+  private boolean recordConflict(int peerId, PeerState state) {
+    boolean isConflict =
+        exchange.areConflicting(getLocalNodeId(), history.getBranch(), peerId, state.branch());
+    if (isConflict) {
+      conflictNanos.put(peerId, System.nanoTime());
+    } else {
+      conflictNanos.remove(peerId);
+    }
+    return isConflict;
+  }
+
+  private static SqlException createConflictFailure(int peerId) {
+    return new SqlException(SqlState.DATA_CORRUPTED, "node " + peerId + " has another history");
+  }
+
+  /** A replica with an empty disk could otherwise carry one branch's log to the other's. */
+  @Override
+  public Optional<String> findAwaitedNodes(boolean hasLeader) {
+    conflictNanos.values().removeIf(nanos -> System.nanoTime() - nanos > TIMEOUT.toNanos());
+    Set<Integer> peerIds = new TreeSet<>(conflictNanos.keySet());
+    return peerIds.isEmpty()
+        ? super.findAwaitedNodes(hasLeader)
+        : Optional.of("an operator: " + describeConflict(Set.of(getLocalNodeId()), peerIds));
+  }
+
+  static String describeConflict(Set<Integer> firstIds, Set<Integer> secondIds) {
+    return "the nodes %s and the nodes %s have different histories, because the cluster has run on restored disks. Keep one history: stop the nodes of the other, keep their directories aside, and start them with empty ones or abandon them"
+        .formatted(firstIds, secondIds);
   }
 
   private void mergePollState(int peerId, PeerState state) {
@@ -128,6 +175,9 @@ final class PeerDirectory extends LocalMembership {
                         TIMEOUT)
                     .thenApply(
                         reply -> {
+                          if (recordConflict(nodeId, reply.state())) {
+                            throw createConflictFailure(nodeId);
+                          }
                           exchange.mergePeerState(nodeId, reply.state());
                           topology.offerAddresses(reply.movedNodes());
                           return reply;
@@ -158,6 +208,9 @@ final class PeerDirectory extends LocalMembership {
                         POLL_TIMEOUT)
                     .thenApply(
                         reply -> {
+                          if (recordConflict(nodeId, reply.state()) || reply.status() == null) {
+                            throw createConflictFailure(nodeId);
+                          }
                           mergePollState(nodeId, reply.state());
                           metadata.getAcceptedLosses().addShardEras(reply.lossEras());
                           return reply.status();

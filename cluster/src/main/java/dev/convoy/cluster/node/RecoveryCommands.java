@@ -48,6 +48,7 @@ final class RecoveryCommands {
   private final PeerDirectory peers;
   private final MetadataClient metadata;
   private final LostSwitchSearch lostSwitches;
+  private final BranchCheck branches;
 
   /** The metadata era of the last confirmation that this process has received, or 0. */
   private volatile long confirmedEra;
@@ -95,6 +96,7 @@ final class RecoveryCommands {
     this.exchange = exchange;
     history = exchange.getHistory();
     this.peers = peers;
+    branches = new BranchCheck(transport, exchange);
     this.metadata = metadata;
   }
 
@@ -179,7 +181,7 @@ final class RecoveryCommands {
 
   /** Returns what may be lost. */
   String confirmDisks(boolean isForced) {
-    Map<Integer, Report> reports = inspectNodes(List.of());
+    Map<Integer, Report> reports = inspectOneHistory();
     if (reports.values().stream()
         .noneMatch(report -> report.waits().containsKey(Topology.METADATA_GROUP_ID))) {
       throw new SqlException(
@@ -244,7 +246,7 @@ final class RecoveryCommands {
   /** Returns the names of the groups that had lost data. */
   List<String> acceptDataLoss() {
     Set<Integer> groupIds = new TreeSet<>();
-    Map<Integer, Report> reports = inspectNodes(List.of());
+    Map<Integer, Report> reports = inspectOneHistory();
     for (Report report : reports.values()) {
       groupIds.addAll(
           Maps.filterValues(
@@ -271,6 +273,14 @@ final class RecoveryCommands {
     List<String> groupNames = groupIds.stream().map(RaftHost::getGroupName).toList();
     announceDecision("accepted the loss of data in " + groupNames, Confirmation.NONE);
     return groupNames;
+  }
+
+  /** As {@link #inspectNodes}, but throws while the running nodes have two histories. */
+  private Map<Integer, Report> inspectOneHistory() {
+    Map<Integer, Report> reports = inspectNodes(List.of());
+    branches.requireOneBranch(
+        peers.listNodeIds().stream().filter(id -> !peers.getRetiredIds().contains(id)).toList());
+    return reports;
   }
 
   /** Merges the evidence of every node that can be found, and returns their reports by node id. */

@@ -1,8 +1,10 @@
 package dev.convoy.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
@@ -10,25 +12,23 @@ import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.TermChanges;
-import dev.convoy.cluster.raft.VoteFilter;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.assertj.core.extractor.Extractors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * All nodes are restored unnoticed. Node 3 then returns with its disk from before the restore,
- * whose shard is in a later era, and the loss is accepted. Each history has created one table.
+ * whose shard is in a later era. Each history has created one table.
  */
 final class DiscardedDiskTest {
   private static final String DISCARDED_TABLE = "notes";
@@ -41,43 +41,101 @@ final class DiscardedDiskTest {
 
   @TempDir Path directory;
 
-  private enum History {
+  enum History {
     DISCARDED,
     RESTORED
   }
 
-  @Test
-  void servesOneHistoryIfAllOfItsTermsAreLater() throws Exception {
+  /** salvage-1 and outage-1. Without a leader, the later log used to replace the others. */
+  @ParameterizedTest
+  @CsvSource({"DISCARDED, false", "RESTORED, false", "DISCARDED, true"})
+  void acceptsNoLossUntilTheDiscardedDiskIsEmptied(History laterHistory, boolean restartsAll)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
-      returnDiscardedDisk(cluster, History.DISCARDED);
-      Set<Long> keys = acceptLossAndCheckRows(cluster);
+      returnDiscardedDisk(cluster, laterHistory);
+      awaitReportedLoss(cluster);
+      if (restartsAll) {
+        cluster.stop(1, 2, 3);
+        cluster.start(1, 2, 3);
+      }
+      assertAcceptanceIsRefused(cluster);
 
-      KnownIssues.expectFailure(
-          "salvage-1", () -> assertThat(keys).containsAll(KEY_BY_TABLE.values()));
+      emptyNodes(cluster, 3);
+      acceptLossAndCheckRows(cluster, RESTORED_TABLE);
     }
   }
 
   @Test
-  void servesDiscardedShardUnderRestoredCatalogWithLaterTerm() throws Exception {
+  void continuesWithTheDiscardedHistoryIfTheOtherDisksAreEmptied() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       returnDiscardedDisk(cluster, History.RESTORED);
+      assertAcceptanceIsRefused(cluster);
 
-      // The mixed cluster either serves the other table's row or stays unavailable.
-      KnownIssues.expectFailure(
-          "outage-1",
-          () -> assertThatCode(() -> acceptLossAndCheckRows(cluster)).doesNotThrowAnyException());
+      emptyNodes(cluster, 1, 2);
+      acceptLossAndCheckRows(cluster, DISCARDED_TABLE);
     }
   }
 
-  /** Returns the keys of the surviving table and of all recovered tables. */
-  private static Set<Long> acceptLossAndCheckRows(TestCluster cluster) {
+  @Test
+  void keepsOutADiscardedDiskThatReturnsAfterTheAcceptance() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      returnDiscardedDisk(cluster, History.DISCARDED);
+      awaitReportedLoss(cluster);
+      cluster.stop(3);
+      cluster.backUpDisk(3);
+      cluster.eraseDisk(3);
+      cluster.start(3);
+      acceptLossAndCheckRows(cluster, RESTORED_TABLE);
+
+      cluster.stop(3);
+      cluster.restoreDisk(3);
+      cluster.start(3);
+      TestCluster.waitUntil(
+          "node 3 reports its history",
+          () ->
+              String.valueOf(catchThrowable(() -> cluster.getNode(3).getStatus()))
+                  .contains("from another history"));
+
+      assertThat(cluster.getNode(3).getState()).isEqualTo(NodeState.RECOVERING);
+assertThat(cluster.getNode(3).getMetrics()).containsEntry("convoy_replicas", 1L);
+cluster.stop(3);
+      assertThat(findTable(cluster).read(2)).containsOnlyKeys(KEY_BY_TABLE.get(RESTORED_TABLE));
+    }
+  }
+
+  private static void awaitReportedLoss(TestCluster cluster) {
+    TestCluster.waitUntil(
+        "the loss is reported",
+        () ->
+            String.valueOf(catchThrowable(() -> cluster.getNode(1).acquireSnapshot().close()))
+                .contains("has lost committed entries"));
+  }
+
+  private static void assertAcceptanceIsRefused(TestCluster cluster) {
+    for (int nodeId : List.of(3, 1)) {
+      assertThatThrownBy(cluster.getNode(nodeId)::acceptDataLoss)
+          .hasMessageContaining("the nodes [1, 2] and the nodes [3] have different histories");
+    }
+  }
+
+  private static void emptyNodes(TestCluster cluster, int... nodeIds) throws IOException {
+    cluster.stop(nodeIds);
+    for (int nodeId : nodeIds) {
+      cluster.eraseDisk(nodeId);
+    }
+    cluster.start(nodeIds);
+  }
+
+  private static void acceptLossAndCheckRows(TestCluster cluster, String expectedTable) {
     cluster.acceptDataLoss(1);
     LossResult result = LossResult.awaitRecovery(cluster);
     Accounts table = findTable(cluster);
-    Set<Long> keys = new HashSet<>(table.read(1).keySet());
-    assertThat(keys).containsExactly(KEY_BY_TABLE.get(table.table().name()));
-    result.keysBySourceName().values().forEach(keys::addAll);
-    return keys;
+    assertThat(table.table().name()).isEqualTo(expectedTable);
+    for (int nodeId : List.of(1, 2, 3)) {
+      assertThat(table.read(nodeId)).containsOnlyKeys(KEY_BY_TABLE.get(expectedTable));
+    }
+    assertThat(result.damagedNames()).isEmpty();
+    assertThat(result.keysBySourceName()).isEmpty();
   }
 
   /** The metadata log of {@code laterHistory} ends in the later term. */
@@ -97,8 +155,6 @@ final class DiscardedDiskTest {
     cluster.restoreDisk(3);
     RestoredClusterTest.restoreNodes(cluster, 1, 2);
     cluster.clearSharedMemory(1, 2, 3);
-    VoteFilter shardVotes = new VoteFilter(0);
-    cluster.decorateTransports(shardVotes::decorateTransport);
     cluster.start(1, 2, 3);
     cluster.waitUntilUp();
     if (laterHistory == History.RESTORED) {
@@ -106,8 +162,6 @@ final class DiscardedDiskTest {
     }
     createTable(cluster, RESTORED_TABLE);
 
-    // Nodes 1 and 2 could otherwise elect each other, and overwrite the discarded shard log.
-    shardVotes.requireLastLogTerm(discardedShardTerm);
     cluster.stop(3);
     for (int nodeId : List.of(1, 2)) {
       assertThat(cluster.getReplica(nodeId, 0).getLastPosition().term())

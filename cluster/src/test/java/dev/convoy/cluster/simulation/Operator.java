@@ -1,6 +1,7 @@
 package dev.convoy.cluster.simulation;
 
 import dev.convoy.cluster.membership.ClusterKnowledge;
+import dev.convoy.cluster.membership.HistoryBranch;
 import dev.convoy.cluster.membership.PeerState;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.placement.Topology;
@@ -47,7 +48,14 @@ final class Operator {
                     peer.exchange.mergePeerState(
                         process.nodeId,
                         new PeerState(
-                            1, List.of(), retirement, Map.of(), 0, null, ClusterVersion.LATEST)));
+                            1,
+                            List.of(),
+                            retirement,
+                            Map.of(),
+                            0,
+                            null,
+                            ClusterVersion.LATEST,
+                            HistoryBranch.NONE)));
           } else {
             process.history.abandonNode(lostId);
             contactAllNodes(process).forEach(NodeProcess::saveEvidence);
