@@ -39,14 +39,18 @@ final class RecoveredTableWriter {
   }
 
   /**
-   * Call once. Creates no table if there is no row. See {@link ShardScanner#readRows} for {@code
-   * rowIds}.
+   * Call once. Creates no table if there is no row, and none is corrupt. See {@link
+   * ShardScanner#readRows} for {@code rowIds}.
    */
   void copyRows(RecoveredRows.Reason reason, Collection<Integer> shardIds, Roaring64Bitmap rowIds) {
     LostLabels labels =
         LostLabels.findIn(source, shardIds).includeChangedEnums(snapshot.getContents());
     shardIds.forEach(
         shardId -> source.readRows(shardId, rowIds, rows -> insertRows(shardId, rows, labels)));
+    List<Integer> corruptShardIds = source.listCorruptShardIds();
+    if (target == null && !corruptShardIds.isEmpty()) {
+      target = createTarget(labels);
+    }
     if (target != null) {
       // The id of a new table is also its relation id.
       transaction.putEntry(
@@ -58,7 +62,8 @@ final class RecoveredTableWriter {
               source.table().tableId(),
               List.copyOf(nonEmptyShardIds),
               snapshot.getVersion(),
-              rowCount));
+              rowCount,
+              corruptShardIds.isEmpty() ? null : corruptShardIds));
     }
   }
 
@@ -67,22 +72,25 @@ final class RecoveredTableWriter {
       return;
     }
     if (target == null) {
-      TableDescriptor table = RecoveredColumns.removeConstraints(source.table());
-      String name = "recovered_rows_" + gateway.allocateTableId();
-      target =
-          transaction.createTable(
-              new TableDescriptor(
-                  0,
-                  SchemaNames.isUserSchema(table.schema()) ? table.schema() : SchemaNames.PUBLIC,
-                  name,
-                  labels.convertColumns(table.columns()),
-                  table.distribution(),
-                  table.shardKey(),
-                  List.of(),
-                  List.of()));
+      target = createTarget(labels);
     }
     transaction.insertRows(target, labels.convertRows(rows));
     nonEmptyShardIds.add(shardId);
     rowCount += rows.getRowCount();
+  }
+
+  private TableDescriptor createTarget(LostLabels labels) {
+    TableDescriptor table = RecoveredColumns.removeConstraints(source.table());
+    String name = "recovered_rows_" + gateway.allocateTableId();
+    return transaction.createTable(
+        new TableDescriptor(
+            0,
+            SchemaNames.isUserSchema(table.schema()) ? table.schema() : SchemaNames.PUBLIC,
+            name,
+            labels.convertColumns(table.columns()),
+            table.distribution(),
+            table.shardKey(),
+            List.of(),
+            List.of()));
   }
 }

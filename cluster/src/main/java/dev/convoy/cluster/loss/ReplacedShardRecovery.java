@@ -139,10 +139,10 @@ public final class ReplacedShardRecovery {
         ReplacedShards shards = new ReplacedShards(snapshot.getVersion())) {
       for (int groupId : groupIds) {
         try {
-          shards.addShard(
-              groupId, host.replayReplica(groupId, stateFactories.apply(groupId)).getStore());
+          var replay = host.replayReplica(groupId, stateFactories.apply(groupId));
+          shards.addShard(groupId, replay.state().getStore(), replay.isComplete());
         } catch (SqlException failure) {
-          ReplacedShards.skipCorruptRows(groupId, failure);
+          shards.addUnreadableShard(groupId, failure);
         }
       }
       transaction.raiseCatalogLimit();

@@ -7,6 +7,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
@@ -16,6 +17,11 @@ interface ShardSource {
   TableDescriptor table();
 
   void readColumns(int groupId, int[] ordinals, Consumer<Batch> consumer);
+
+  /** Returns the shards of which the reads so far have left out corrupt rows. */
+  default List<Integer> listCorruptShardIds() {
+    return List.of();
+  }
 
   /**
    * Adds the ids of a replicated table's rows to {@code rowIds}, and omits the rows that it had.

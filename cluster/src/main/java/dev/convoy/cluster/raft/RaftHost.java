@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -225,10 +224,15 @@ public final class RaftHost implements AutoCloseable {
   }
 
   /**
-   * Returns the state after all entries of a closed replica, committed or not. Throws 57P03 if it
-   * is open.
+   * The state of a closed replica; {@code isComplete} unless a damaged log has ended the replay.
    */
-  public <S extends ReplicatedState> S replayReplica(
+  public record Replay<S>(S state, boolean isComplete) {}
+
+  /**
+   * Replays a closed replica, in which a missing segment counts as corrupt. The caller closes the
+   * state. Throws XX001 if the snapshot cannot be loaded.
+   */
+  public <S extends ReplicatedState> Replay<S> replayReplica(
       int groupId, ReplicatedState.Factory<S> factory) throws IOException {
     if (replicas.containsKey(groupId)) {
       throw Futures.createUnavailable(getGroupName(groupId) + " is still open");
@@ -237,12 +241,7 @@ public final class RaftHost implements AutoCloseable {
     StoredReplica stored = new StoredReplica(getGroupDirectory(groupId));
     S state = factory.createState(getGroupDirectory(groupId).resolve("work"), () -> {});
     try {
-      Optional<Path> snapshot = stored.findSnapshot();
-      if (snapshot.isPresent()) {
-        state.restore(snapshot.get());
-      }
-      stored.readCommands(state::apply);
-      return state;
+      return new Replay<>(state, stored.replayInto(state, factory::isSegmentFile));
     } catch (IOException | RuntimeException failure) {
       state.close();
       throw failure;

@@ -266,9 +266,14 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
    * loads as corrupt. No save may run meanwhile.
    */
   void createMissingFiles(Predicate<String> filter) throws IOException {
-    for (String name : readChecksums().keySet()) {
-      Path file = getCurrentDirectory().resolve(name);
-      if (filter.test(name) && Files.notExists(file)) {
+    createMissingFiles(
+        getCurrentDirectory(), readChecksums().keySet().stream().filter(filter).toList());
+  }
+
+  static void createMissingFiles(Path snapshot, List<String> names) throws IOException {
+    for (String name : names) {
+      Path file = snapshot.resolve(name);
+      if (Files.notExists(file)) {
         LOG.error("{} is missing, and no other replica exists; creating an empty file", file);
         Files.createFile(file);
       }

@@ -4,8 +4,11 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import dev.convoy.runtime.DurableFiles;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** The files of a replica that is not open. They may be absent. */
 public final class StoredReplica {
@@ -33,6 +37,38 @@ public final class StoredReplica {
         .mapToLong(name -> Long.parseLong(name.substring(Snapshot.JRAFT_SNAPSHOT_PREFIX.length())))
         .max()
         .orElse(0);
+  }
+
+  /**
+   * Loads the snapshot and the log into {@code state}, and returns false if the log is damaged or
+   * an entry meets a corrupt file. Throws XX001 if the snapshot cannot be loaded.
+   */
+  boolean replayInto(ReplicatedState state, Predicate<String> isSegmentFile) throws IOException {
+    Optional<Path> snapshot = findSnapshot();
+    try {
+      if (snapshot.isPresent()) {
+        if (SnapshotIdentity.isManifestIntact(snapshot.get())) {
+          SnapshotDirectory.createMissingFiles(
+              snapshot.get(),
+              SnapshotIdentity.parseManifest(snapshot.get()).getFilesList().stream()
+                  .map(file -> file.getName())
+                  .filter(isSegmentFile)
+                  .toList());
+        }
+        state.restore(snapshot.get());
+      }
+    } catch (NoSuchFileException failure) {
+      throw new SqlException(SqlState.DATA_CORRUPTED, failure.getFile() + " is missing", failure);
+    }
+    try {
+      readCommands(state::apply);
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.DATA_CORRUPTED) {
+        throw failure;
+      }
+      return false;
+    }
+    return !new StoredLog(logDirectory).isDamaged();
   }
 
   /** Returns the argument for {@link ReplicatedState#restore}. */

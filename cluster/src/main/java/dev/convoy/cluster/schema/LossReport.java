@@ -10,7 +10,8 @@ public record LossReport(List<Item> items) {
   public enum Kind {
     PENDING,
     DAMAGED,
-    RECOVERED
+    RECOVERED,
+    UNRECOVERED
   }
 
   /** A component is null where it does not apply to {@code kind}. */
@@ -25,6 +26,9 @@ public record LossReport(List<Item> items) {
       return switch (kind) {
         case PENDING -> "The shards %s are pending: %s.".formatted(shardIds, detail);
         case DAMAGED -> "Table \"%s\" is damaged: %s.".formatted(tableName, detail);
+        case UNRECOVERED ->
+            "Some rows of \"%s\" on the shards %s are in no table: %s."
+                .formatted(sourceName, shardIds, detail);
         case RECOVERED ->
             "Table \"%s\" keeps %d rows of \"%s\" from the shards %s: %s."
                 .formatted(tableName, rowCount, sourceName, shardIds, detail);
@@ -52,15 +56,29 @@ public record LossReport(List<Item> items) {
     contents
         .getMap(CatalogMap.RECOVERED_TABLES)
         .forEach(
-            (relationId, rows) ->
+            (relationId, rows) -> {
+              String name = contents.findRelation(relationId).orElseThrow().name();
+              if (rows.rowCount() > 0) {
                 items.add(
                     new Item(
                         Kind.RECOVERED,
-                        contents.findRelation(relationId).orElseThrow().name(),
+                        name,
                         rows.sourceName(),
                         rows.shardIds(),
                         rows.rowCount(),
-                        rows.reason().description)));
+                        rows.reason().description));
+              }
+              if (rows.corruptShardIds() != null) {
+                items.add(
+                    new Item(
+                        Kind.UNRECOVERED,
+                        name,
+                        rows.sourceName(),
+                        rows.corruptShardIds(),
+                        null,
+                        "a file is corrupt or missing; keep the node's replicas/shard-*.recovered"));
+              }
+            });
     return new LossReport(items);
   }
 

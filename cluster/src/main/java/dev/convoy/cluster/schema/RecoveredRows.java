@@ -1,7 +1,9 @@
 package dev.convoy.cluster.schema;
 
 import dev.convoy.types.Tag;
+import dev.convoy.types.io.Appended;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The origin of a <em>recovered table</em>: an ordinary table without constraints, which received
@@ -9,6 +11,7 @@ import java.util.List;
  *
  * @param storageId the table id under which the shards stored the rows
  * @param version the snapshot that the rows were read at
+ * @param corruptShardIds the shards with further rows that are unreadable; null if there is none
  */
 @Tag("RecoveredRows")
 public record RecoveredRows(
@@ -17,7 +20,8 @@ public record RecoveredRows(
     long storageId,
     List<Integer> shardIds,
     long version,
-    long rowCount) {
+    long rowCount,
+    @Appended @Nullable List<Integer> corruptShardIds) {
   @Tag("Reason")
   public enum Reason {
     UNKNOWN_OUTCOME("inserted by transactions that may be incomplete or may not have committed"),

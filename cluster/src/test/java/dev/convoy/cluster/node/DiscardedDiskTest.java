@@ -97,8 +97,8 @@ final class DiscardedDiskTest {
                   .contains("from another history"));
 
       assertThat(cluster.getNode(3).getState()).isEqualTo(NodeState.RECOVERING);
-assertThat(cluster.getNode(3).getMetrics()).containsEntry("convoy_replicas", 1L);
-cluster.stop(3);
+      assertThat(cluster.getNode(3).getMetrics()).containsEntry("convoy_replicas", 1L);
+      cluster.stop(3);
       assertThat(findTable(cluster).read(2)).containsOnlyKeys(KEY_BY_TABLE.get(RESTORED_TABLE));
     }
   }

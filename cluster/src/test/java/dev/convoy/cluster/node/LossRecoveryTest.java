@@ -173,7 +173,7 @@ final class LossRecoveryTest {
       waitUntilResolved(cluster);
       stopCurrentSurvivor(cluster);
 
-      assertThat(acceptLoss()).isEqualTo(new LossResult(List.of(), Map.of(), List.of()));
+      assertThat(acceptLoss()).isEqualTo(new LossResult(List.of(), List.of(), Map.of(), List.of()));
       assertThat(rewritten.read(1)).isEmpty();
     }
   }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 record LossResult(
     List<String> damagedNames,
+    List<String> unrecoveredNames,
     Map<String, List<Long>> keysBySourceName,
     List<TableDescriptor> recoveredTables) {
   static LossResult awaitRecovery(TestCluster cluster) {
@@ -30,11 +31,16 @@ record LossResult(
             return !LossReport.readFrom(snapshot.getContents()).isPending();
           }
         });
-    LossResult result = new LossResult(new ArrayList<>(), new HashMap<>(), new ArrayList<>());
+    LossResult result =
+        new LossResult(new ArrayList<>(), new ArrayList<>(), new HashMap<>(), new ArrayList<>());
     try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
       for (LossReport.Item item : LossReport.readFrom(snapshot.getContents()).items()) {
         if (item.kind() == LossReport.Kind.DAMAGED) {
           result.damagedNames.add(item.tableName());
+          continue;
+        }
+        if (item.kind() == LossReport.Kind.UNRECOVERED) {
+          result.unrecoveredNames.add(item.sourceName());
           continue;
         }
         TableDescriptor table =

@@ -14,7 +14,6 @@ import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class ReshardingTest {
   @TempDir Path directory;
@@ -218,39 +219,49 @@ final class ReshardingTest {
     }
   }
 
-  @Test
-  void keepsALossPendingIfAnOldShardLacksASegment() throws Exception {
+  /** relapse-1 and outage-2. */
+  @ParameterizedTest
+  @EnumSource(Damage.class)
+  void recoversTheIntactRowsOfAnOldShardAndReportsTheOthers(Damage damage) {
     try (TestCluster cluster =
         new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
-      damageOldShardAndLoseNewShards(cluster, Damage.DELETION);
-      KnownIssues.expectFailure(
-          "outage-2",
-          () ->
-              assertThat(LossResult.awaitRecovery(cluster).keysBySourceName())
-                  .containsKey("intact"));
+      damageOldShardAndLoseNewShards(cluster, "0[.]segment", damage);
+      LossResult result = LossResult.awaitRecovery(cluster);
+
+      assertThat(result.keysBySourceName().get("intact"))
+          .isEqualTo(LongStream.range(0, 10).boxed().toList());
+      assertThat(result.keysBySourceName().get("damaged"))
+          .doesNotHaveDuplicates()
+          .containsAll(
+              LongStream.range(DamagedDiskTest.ROW_COUNT, DamagedDiskTest.ROW_COUNT + 10)
+                  .boxed()
+                  .toList());
+      assertThat(result.unrecoveredNames()).containsExactly("damaged");
     }
   }
 
-  @Test
-  void recoversOnlyTheOtherTablesOfOldShardWithCorruptSegment() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"TRUNCATION", "DELETION"})
+  void reportsAnOldShardWithoutAReadableManifest(Damage damage) {
     try (TestCluster cluster =
         new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
-      damageOldShardAndLoseNewShards(cluster, Damage.TRUNCATION);
-      var keys = LossResult.awaitRecovery(cluster).keysBySourceName();
-      assertThat(keys).containsEntry("intact", LongStream.range(0, 10).boxed().toList());
-      KnownIssues.expectFailure("relapse-1", () -> assertThat(keys).containsKey("damaged"));
+      damageOldShardAndLoseNewShards(cluster, "manifest", damage);
+
+      assertThat(LossResult.awaitRecovery(cluster).unrecoveredNames())
+          .containsExactly("(any table)");
     }
   }
 
   /** The table "damaged" has 10 rows outside the segment that gets {@code damage}. */
-  private static void damageOldShardAndLoseNewShards(TestCluster cluster, Damage damage) {
+  private static void damageOldShardAndLoseNewShards(
+      TestCluster cluster, String filePattern, Damage damage) {
     Accounts damaged = Accounts.create(cluster, "damaged");
     damaged.commitInsert(1, 0, DamagedDiskTest.ROW_COUNT);
     damaged.commitInsert(1, DamagedDiskTest.ROW_COUNT, DamagedDiskTest.ROW_COUNT + 10);
     Accounts.create(cluster, "intact").commitInsert(1, 0, 10);
     var _ = Accounts.create(cluster, "filler").insertUntilLogsAreTruncated(4, 0);
     cluster.stop(4);
-    assertThat(cluster.listFiles(4, "replicas/shard-0/snapshot/snapshot_.*/0[.]segment"))
+    assertThat(cluster.listFiles(4, "replicas/shard-0/snapshot/snapshot_.*/" + filePattern))
         .isNotEmpty()
         .allSatisfy(damage::applyTo);
     reshardAndLoseNewShards(cluster);

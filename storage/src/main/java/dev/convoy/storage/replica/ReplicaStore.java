@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -386,6 +387,23 @@ public final class ReplicaStore implements AutoCloseable {
   public void scheduleCompaction() {
     runner.scheduleCompaction();
     spiller.scheduleRoundIfDue();
+  }
+
+  /**
+   * Makes the damaged tables readable without their missing rows, and returns their ids. Only for a
+   * store that serves no client.
+   */
+  public Set<Long> acceptMissingRows() {
+    synchronized (commandLock) {
+      Set<Long> tableIds = new HashSet<>();
+      state.tables.forEach(
+          (tableId, table) -> {
+            if (table.acceptMissingRows()) {
+              tableIds.add(tableId);
+            }
+          });
+      return tableIds;
+    }
   }
 
   /** Returns whether a table lacks a committed write. Takes no lock. */

@@ -131,6 +131,14 @@ public final class StoredTable {
     unreadableSegments.add(segment);
   }
 
+  /** Lets scans return the rows that remain. Returns whether any are missing. */
+  public boolean acceptMissingRows() {
+    boolean hasMissingRows = findDamageError(descriptor).isPresent();
+    isDamaged = false;
+    removeUnreadableSegments(_ -> true);
+    return hasMissingRows;
+  }
+
   private void removeUnreadableSegments(Predicate<UnreadableSegment> isRemoved) {
     for (UnreadableSegment segment : getUnreadableSegments()) {
       if (isRemoved.test(segment) && unreadableSegments.remove(segment)) {
