@@ -17,7 +17,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
@@ -124,10 +123,10 @@ final class GroupReconciler {
     memberIds.removeIf(id -> id == localNodeId);
     // Spreads the groups of this node over their other members.
     Collections.shuffle(memberIds);
-    Optional<Integer> successorId =
-        memberIds.stream().filter(id -> isReadyToLead(groupId, leader, id)).findFirst();
-    successorId.ifPresent(leader::transferLeadership);
-    boolean hasSuccessor = successorId.isPresent() || leader.transferToCurrentFollower();
+    boolean hasSuccessor =
+        memberIds.stream()
+                .anyMatch(id -> isReadyToLead(groupId, leader, id) && leader.transferLeadership(id))
+            || leader.transferToCurrentFollower();
     while (hasSuccessor && !leader.isFollowing() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }

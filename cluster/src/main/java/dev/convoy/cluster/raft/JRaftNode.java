@@ -81,7 +81,7 @@ final class JRaftNode extends NodeImpl implements LogView {
     NodeManager.getInstance().remove(this);
     if (isStarted) {
       replaceThreads();
-      ReadIndexHeartbeats.installIn(this, host.getExecutor());
+      NonBlockingReplicators.installIn(this, host.getExecutor());
     }
     return isStarted;
   }

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -252,19 +251,26 @@ final class JRaftReplica<S extends ReplicatedState> implements RunningReplica<S>
   }
 
   @Override
-  public void transferLeadership(int nodeId) {
-    node.transferLeadershipTo(PeerIds.toPeerId(nodeId));
+  public boolean transferLeadership(int nodeId) {
+    return node.transferLeadershipTo(PeerIds.toPeerId(nodeId)).isOk();
   }
 
   @Override
   public boolean transferToCurrentFollower() {
-    Optional<Integer> successorId =
+    List<Integer> candidateIds =
         host.pollReplicas(options.getGroupId(), listReachablePeerIds()).entrySet().stream()
             .filter(reply -> reply.getValue().phase() == ReplicaStatus.Phase.CURRENT)
-            .max(Map.Entry.comparingByValue(Comparator.comparing(ReplicaStatus::lastPosition)))
-            .map(Map.Entry::getKey);
-    successorId.ifPresent(this::transferLeadership);
-    return successorId.isPresent();
+            .sorted(
+                Map.Entry.comparingByValue(
+                    Comparator.comparing(ReplicaStatus::lastPosition).reversed()))
+            .map(Map.Entry::getKey)
+            .toList();
+    for (int candidateId : candidateIds) {
+      if (transferLeadership(candidateId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Heartbeats need no disk, so no follower would replace a leader that cannot write. */

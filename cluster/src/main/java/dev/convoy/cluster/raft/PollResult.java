@@ -33,8 +33,15 @@ final class PollResult {
   /** Those and the topology's members, before and after a move that no reply may know of. */
   private final Voters possibleVoters;
 
-  /** Polls the nodes of {@code poll}, and then every node that a reply or the topology names. */
-  PollResult(Membership membership, Poll poll, ReplicaStatus local) {
+  private final boolean hasIgnoredReply;
+
+  /**
+   * Polls the nodes of {@code poll}, and then every node that a reply or the topology names.
+   *
+   * @param ignoresStalledSources whether a stalled replica that is ahead of all others counts as
+   *     silent. That is as safe as the loss of its reply.
+   */
+  PollResult(Membership membership, Poll poll, ReplicaStatus local, boolean ignoresStalledSources) {
     localNodeId = membership.getLocalNodeId();
     statuses.put(localNodeId, local);
     int groupId = poll.groupId();
@@ -63,9 +70,23 @@ final class PollResult {
     retiredIds = membership.getRetiredIds();
     storedPositions = membership.getStoredPositions(groupId);
     statuses.keySet().removeAll(retiredIds);
+    hasIgnoredReply = ignoresStalledSources && removeStalledSources(statuses);
     voters = findNewestVoters().orElse(new Voters(List.of(placed.sets().getFirst())));
     possibleVoters =
         new Voters(Stream.concat(voters.sets().stream(), placed.sets().stream()).toList());
+  }
+
+  private static boolean removeStalledSources(Map<Integer, ReplicaStatus> statuses) {
+    LogPosition readableEnd =
+        statuses.values().stream()
+            .filter(status -> status.phase() != ReplicaStatus.Phase.STALLED)
+            .map(ReplicaStatus::lastPosition)
+            .reduce(LogPosition.START, LogPosition::max);
+    return statuses.values().removeIf(status -> readableEnd.isBefore(status.lastPosition()));
+  }
+
+  boolean hasIgnoredReply() {
+    return hasIgnoredReply;
   }
 
   private Optional<Voters> findNewestVoters() {

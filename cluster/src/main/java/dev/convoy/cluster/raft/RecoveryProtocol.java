@@ -32,6 +32,8 @@ public final class RecoveryProtocol {
   private volatile boolean isDiskConfirmed;
   private volatile boolean isConfirmationForced;
   private long barrierTerm;
+  private boolean ignoresStalledSources;
+  private boolean hasIgnoredReply;
 
   /** The nodes that were retired when this replica fenced its shard; null before that. */
   private @Nullable Set<Integer> fencedRetiredIds;
@@ -51,7 +53,7 @@ public final class RecoveryProtocol {
    */
   public static boolean isMissingVoter(
       Membership membership, int groupId, int candidateId, ReplicaStatus local) {
-    return new PollResult(membership, new Poll(groupId, 0, List.of(candidateId)), local)
+    return new PollResult(membership, new Poll(groupId, 0, List.of(candidateId)), local, false)
         .needsLocalVote();
   }
 
@@ -81,6 +83,20 @@ public final class RecoveryProtocol {
    * @param elapsed the time since the first attempt
    */
   public RecoveryDecision decide(ReplicaStatus local, Duration elapsed) {
+    ignoresStalledSources = true;
+    hasIgnoredReply = false;
+    RecoveryDecision decision = decideOnce(local, elapsed);
+    // A stalled disk may still answer reads, so its log is the last resort.
+    if (hasIgnoredReply
+        && decision instanceof Wait wait
+        && (wait.severity() != Severity.UNPROVEN || elapsed.compareTo(GRACE_PERIOD) >= 0)) {
+      ignoresStalledSources = false;
+      return decideOnce(local, elapsed);
+    }
+    return decision;
+  }
+
+  private RecoveryDecision decideOnce(ReplicaStatus local, Duration elapsed) {
     // The floor comes first: under load, a later one would be ahead of every reply.
     CommitFloor floor = membership.readFloor(groupId);
     PollResult result = pollGroup(local);
@@ -119,7 +135,7 @@ public final class RecoveryProtocol {
     boolean mayExclude =
         missingIds.isEmpty() || (elapsed.compareTo(GRACE_PERIOD) >= 0 && result.hasQuorumAt(0));
     if (mayExclude && (isMetadataGroup() ? raiseBarrier(result) : fenceShard(local))) {
-      return decide(local, elapsed);
+      return decideOnce(local, elapsed);
     }
     return new Wait(
         Severity.UNPROVEN,
@@ -132,7 +148,14 @@ public final class RecoveryProtocol {
   }
 
   private PollResult pollGroup(ReplicaStatus local) {
-    return new PollResult(membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
+    PollResult result =
+        new PollResult(
+            membership,
+            new Poll(groupId, barrierTerm, List.copyOf(namedIds)),
+            local,
+            ignoresStalledSources);
+    hasIgnoredReply |= result.hasIgnoredReply();
+    return result;
   }
 
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */
@@ -260,7 +283,7 @@ public final class RecoveryProtocol {
     boolean isFenced =
         result.getRetiredIds().equals(fencedRetiredIds) && floor.position().term() < barrierTerm;
     if (!isMetadataGroup() && !isFenced) {
-      return fenceShard(local) ? decide(local, elapsed) : new Wait(Severity.INCOMPLETE, loss);
+      return fenceShard(local) ? decideOnce(local, elapsed) : new Wait(Severity.INCOMPLETE, loss);
     }
     if (lastPosition.max(floor.position()).getEra() >= floor.acceptedEra()) {
       return new Wait(

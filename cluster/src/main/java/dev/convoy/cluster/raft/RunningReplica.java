@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -63,10 +64,13 @@ public interface RunningReplica<S extends ReplicatedState> {
   /** Changes the voters by joint consensus. New members must be running. */
   void changeMembers(List<Integer> nodeIds);
 
-  void transferLeadership(int nodeId);
+  /** Returns whether the transfer has started. */
+  @CanIgnoreReturnValue
+  boolean transferLeadership(int nodeId);
 
   /**
-   * Starts to pass the leadership to the most current follower. Returns false if none is. Blocks.
+   * Starts to pass the leadership to the most current follower whose replicator is not blocked.
+   * Returns false if there is none. Blocks.
    */
   boolean transferToCurrentFollower();
 

@@ -515,7 +515,9 @@ final class RecoveryTest {
 
   @Test
   void refusesDataDirectoryOfAnotherNode() throws IOException {
-    new NodeDirectory(directory, 1, null, () -> ProcessTable.EMPTY).close();
+    try (NodeDirectory files = new NodeDirectory(directory, 1, null, () -> ProcessTable.EMPTY)) {
+      files.prepareFiles();
+    }
     assertThatThrownBy(() -> new NodeDirectory(directory, 2, null, () -> ProcessTable.EMPTY))
         .hasMessage("it belongs to node 1, not to node 2");
   }

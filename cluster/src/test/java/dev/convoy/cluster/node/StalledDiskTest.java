@@ -125,13 +125,7 @@ final class StalledDiskTest {
       RunningReplica<?> leader = findShardReplica(cluster.getNode(leaderId)).getRunning();
       RunningReplica<?> successor = findShardReplica(cluster.getNode(successorId)).getRunning();
       NodeImpl node = (NodeImpl) readField(leader, "node");
-      ThreadId replicator =
-          findReplicators(node)
-              .getReplicator(
-                  node.listPeers().stream()
-                      .filter(peer -> peer.getPort() == stoppedId)
-                      .findFirst()
-                      .orElseThrow());
+      ThreadId replicator = findReplicator(node, stoppedId);
       cluster.stopCleanly(stoppedId);
       assertThat(leader.propose(new byte[0], Object.class)).succeedsWithin(TIMEOUT);
 
@@ -153,6 +147,93 @@ final class StalledDiskTest {
         replicator.unlock();
       }
       waitUntil("the group has a leader", () -> successor.isLeader() || leader.isLeader());
+    }
+  }
+
+  /** closure-4: the first transfer used to wait for the replicator under the group's lock. */
+  @Test
+  void handsOverAGroupAfterATransferToAFollowerWhoseEntriesCannotBeRead(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      int leaderId = awaitPreferredLeader(cluster);
+      int successorId = leaderId % 3 + 1;
+      int laggingId = successorId % 3 + 1;
+      RunningReplica<?> leader = findShardReplica(cluster.getNode(leaderId)).getRunning();
+      RunningReplica<?> successor = findShardReplica(cluster.getNode(successorId)).getRunning();
+      RunningReplica<?> lagging = findShardReplica(cluster.getNode(laggingId)).getRunning();
+      waitUntil("both followers are current", () -> successor.isCurrent() && lagging.isCurrent());
+      ThreadId replicator = findReplicator((NodeImpl) readField(leader, "node"), laggingId);
+
+      replicator.lock();
+      try {
+        assertThat(
+                CompletableFuture.runAsync(
+                    () -> leader.transferLeadership(laggingId), Thread::startVirtualThread))
+            .succeedsWithin(TIMEOUT);
+        assertThat(
+                CompletableFuture.supplyAsync(
+                    leader::transferToCurrentFollower, Thread::startVirtualThread))
+            .succeedsWithin(TIMEOUT)
+            .isEqualTo(true);
+        waitUntil("the other follower leads", successor::isLeader);
+      } finally {
+        replicator.unlock();
+      }
+    }
+  }
+
+  /** laggard-2: only the stalled leader has the last entry, and the restarted node lacks more. */
+  @Test
+  void restartsAReplicaBesideAStalledPeerWithALongerLog(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster =
+        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      // No snapshot may replace the entries that the restarted node lacks.
+      cluster.setMaxLogBytes(64 << 20);
+      cluster.stop(1, 2, 3, 4);
+      cluster.start(1, 2, 3, 4);
+      cluster.waitUntilUp();
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int stalledId = awaitPreferredLeader(cluster);
+      int healthyId = (stalledId - 1) % 3 + 2;
+      int restartedId = (healthyId - 1) % 3 + 2;
+      Replica<?> stalled = findShardReplica(cluster.getNode(stalledId));
+      cluster.stop(restartedId);
+      for (int firstId = 0; firstId < 90; firstId += 30) {
+        accounts.commitInsert(1, firstId, firstId + 30);
+      }
+      waitUntil(
+          "the commits are resolved", () -> cluster.sumMetric("convoy_unresolved_outcomes") == 0);
+      cluster.isolate(healthyId);
+      var _ = stalled.getRunning().propose(new byte[0], Object.class);
+      waitUntil("the leader steps down", () -> !stalled.getRunning().isLeader());
+
+      CompletableFuture<Void> readStart = new CompletableFuture<>();
+      CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+      blockReads(findLastLogFile(stalled), readStart, stallEnd);
+      // Opening a named pipe for writing blocks until it has a reader.
+      Path pipe = cluster.getDirectory(stalledId).resolve("replicas/shard-0/vote.tmp");
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      try {
+        LogStorage log = (LogStorage) readField(stalled, "session.disk.log");
+        Thread.ofPlatform().start(() -> log.getEntry(log.getFirstLogIndex() + 1));
+        assertThat(readStart).succeedsWithin(TIMEOUT);
+        waitUntil("the stall is detected", () -> !stalled.getRunning().isCurrent());
+        cluster.reconnectAll();
+        cluster.start(restartedId);
+
+        Replica<?> healthy = findShardReplica(cluster.getNode(healthyId));
+        waitUntil(
+            "the shard has a healthy leader",
+            () -> !List.of(0, stalledId).contains(healthy.getRunning().peekLeaderId()));
+        accounts.commitInsert(1, 90, 120);
+      } finally {
+        stallEnd.complete(null);
+        try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+          waitUntil("the vote is saved", () -> Files.notExists(pipe));
+        }
+      }
+      cluster.waitUntilUp();
+      assertThat(accounts.read(1)).hasSize(120);
     }
   }
 
@@ -189,6 +270,15 @@ final class StalledDiskTest {
         firstReplicator.unlock();
       }
     }
+  }
+
+  private static ThreadId findReplicator(NodeImpl node, int peerId) throws Exception {
+    return findReplicators(node)
+        .getReplicator(
+            node.listPeers().stream()
+                .filter(peer -> peer.getPort() == peerId)
+                .findFirst()
+                .orElseThrow());
   }
 
   private static ReplicatorGroup findReplicators(NodeImpl node) throws Exception {

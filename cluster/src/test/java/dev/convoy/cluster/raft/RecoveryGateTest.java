@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
-import dev.convoy.testsupport.KnownIssues;
 import dev.convoy.types.SqlException;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,16 +27,6 @@ final class RecoveryGateTest {
     ReplicaStatus healthy = createStatus(Phase.CURRENT, 10);
     assertThat(findSourceId(stalled, healthy)).isEqualTo(2);
     assertThat(findSourceId(healthy, stalled)).isEqualTo(1);
-  }
-
-  /**
-   * The replica waits for a stalled peer that is ahead. A fix must first show that the additional
-   * entry is uncommitted, as the recovery protocol does for a node that is down.
-   */
-  @Test
-  void avoidsStalledPeerWithLongerLog() throws Exception {
-    int sourceId = findSourceId(createStatus(Phase.STALLED, 11), createStatus(Phase.CURRENT, 10));
-    KnownIssues.expectFailure("laggard-2", () -> assertThat(sourceId).isEqualTo(2));
   }
 
   private static int findSourceId(ReplicaStatus firstPeer, ReplicaStatus secondPeer) {

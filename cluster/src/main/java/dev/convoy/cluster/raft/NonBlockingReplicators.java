@@ -8,24 +8,28 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the heartbeats that confirm a read index on another thread. JRaft would wait for each
- * replicator's lock while it holds the node's. A replicator holds its lock while it reads the log,
- * so a stalled read would block the transfer of the leadership.
+ * Keeps JRaft from waiting for a replicator's lock while it holds the node's. A replicator holds
+ * its lock while it reads the log, so a stalled read would block every transfer of the leadership.
  */
-final class ReadIndexHeartbeats implements InvocationHandler {
+final class NonBlockingReplicators implements InvocationHandler {
   private static final String FIELD_NAME = "replicatorGroup";
+  private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
 
   private final ReplicatorGroup replicators;
   private final Executor executor;
 
-  private ReadIndexHeartbeats(ReplicatorGroup replicators, Executor executor) {
+  private NonBlockingReplicators(ReplicatorGroup replicators, Executor executor) {
     this.replicators = replicators;
     this.executor = executor;
   }
@@ -35,7 +39,8 @@ final class ReadIndexHeartbeats implements InvocationHandler {
     PrivateFields.writeField(
         node,
         FIELD_NAME,
-        Reflection.newProxy(ReplicatorGroup.class, new ReadIndexHeartbeats(replicators, executor)));
+        Reflection.newProxy(
+            ReplicatorGroup.class, new NonBlockingReplicators(replicators, executor)));
   }
 
   @Override
@@ -46,6 +51,16 @@ final class ReadIndexHeartbeats implements InvocationHandler {
           (PeerId) arguments[0], (RpcResponseClosure<AppendEntriesResponse>) arguments[1]);
       return null;
     }
+    if (method.getName().equals("transferLeadershipTo")) {
+      PeerId peer = (PeerId) arguments[0];
+      return tryCallWithLock(
+          peer, () -> replicators.transferLeadershipTo(peer, (long) arguments[1]));
+    }
+    if (method.getName().equals("stopTransferLeadership")) {
+      // A transfer that stays armed only starts an election once its follower has caught up.
+      PeerId peer = (PeerId) arguments[0];
+      return tryCallWithLock(peer, () -> replicators.stopTransferLeadership(peer));
+    }
     try {
       return method.invoke(replicators, arguments);
     } catch (InvocationTargetException e) {
@@ -53,6 +68,24 @@ final class ReadIndexHeartbeats implements InvocationHandler {
     }
   }
 
+  /** Returns false if the replicator of {@code peer} is absent or busy. */
+  private boolean tryCallWithLock(PeerId peer, BooleanSupplier call) {
+    ThreadId replicator = replicators.getReplicator(peer);
+    if (replicator == null) {
+      return false;
+    }
+    ReentrantLock lock = PrivateFields.readField(replicator, "lock", ReentrantLock.class);
+    if (!Uninterruptibles.tryLockUninterruptibly(lock, LOCK_TIMEOUT)) {
+      return false;
+    }
+    try {
+      return call.getAsBoolean();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Sends the heartbeat that confirms a read index on another thread. */
   private void sendHeartbeat(PeerId peer, RpcResponseClosure<AppendEntriesResponse> closure) {
     // Looked up under the node's lock: a replicator of a later term must not confirm the read.
     ThreadId replicator = replicators.getReplicator(peer);
