@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
@@ -128,11 +127,9 @@ final class GroupReconciler {
     memberIds.removeIf(id -> id == localNodeId);
     // Spreads the groups of this node over their other members.
     Collections.shuffle(memberIds);
-    Optional<Integer> successorId =
-        memberIds.stream().filter(id -> isReadyToLead(groupId, leader, id)).findFirst();
-    successorId.ifPresent(nodeId -> transferLeadership(groupId, leader, nodeId));
     boolean hasSuccessor =
-        successorId.isPresent()
+        memberIds.stream()
+                .anyMatch(id -> isReadyToLead(groupId, leader, id) && transferLeadership(groupId, leader, id))
             || rowLocks.transferWithLocks(groupId, leader::transferToCurrentFollower);
     while (hasSuccessor && !leader.isFollowing() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
@@ -148,18 +145,12 @@ final class GroupReconciler {
       readyRoundCounts.remove(groupId);
     } else if (readyRoundCounts.merge(groupId, 1, Integer::sum) >= TRANSFER_ROUND_COUNT) {
       readyRoundCounts.remove(groupId);
-      transferLeadership(groupId, leader, preferredId);
+      var _ = transferLeadership(groupId, leader, preferredId);
     }
   }
 
-  private void transferLeadership(int groupId, RunningReplica<?> leader, int nodeId) {
-    var _ =
-        rowLocks.transferWithLocks(
-            groupId,
-            () -> {
-              leader.transferLeadership(nodeId);
-              return true;
-            });
+  private boolean transferLeadership(int groupId, RunningReplica<?> leader, int nodeId) {
+    return rowLocks.transferWithLocks(groupId, () -> leader.transferLeadership(nodeId));
   }
 
   private boolean isReadyToLead(int groupId, RunningReplica<?> leader, int nodeId) {
