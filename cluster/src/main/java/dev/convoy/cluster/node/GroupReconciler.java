@@ -129,7 +129,10 @@ final class GroupReconciler {
     Collections.shuffle(memberIds);
     boolean hasSuccessor =
         memberIds.stream()
-                .anyMatch(id -> isReadyToLead(groupId, leader, id) && transferLeadership(groupId, leader, id))
+                .anyMatch(
+                    id ->
+                        isReadyToLead(groupId, leader, id)
+                            && transferLeadership(groupId, leader, id))
             || rowLocks.transferWithLocks(groupId, leader::transferToCurrentFollower);
     while (hasSuccessor && !leader.isFollowing() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
