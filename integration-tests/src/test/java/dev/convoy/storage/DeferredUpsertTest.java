@@ -160,6 +160,20 @@ final class DeferredUpsertTest {
   }
 
   @Test
+  void releasesOnlyTheRowsOfARolledBackUpsertAfterAJointFlush() throws SQLException {
+    client.execute("BEGIN; " + UPSERT + "; SAVEPOINT later");
+    client.execute(
+        "INSERT INTO parcels SELECT id, 'later' FROM generate_series(21, 28) id ON CONFLICT (id) DO UPDATE SET weight = 1");
+    assertThat(client.queryValue("SELECT count(*) FROM parcels")).isEqualTo("22");
+    client.execute("ROLLBACK TO later");
+
+    assertThat(other.execute("INSERT INTO parcels VALUES (21, 'other')")).isOne();
+    other.assertFails("55P03", "UPDATE parcels SET weight = 7 WHERE id = 5");
+    client.execute("COMMIT");
+    assertThat(other.queryValue("SELECT count(*) FROM parcels")).isEqualTo("15");
+  }
+
+  @Test
   void keepsThePrivilegesAndValuesOfItsStatement() throws SQLException {
     other.execute(
         """

@@ -97,7 +97,6 @@ final class TentativeSnapshotTest {
     owner.execute("CREATE TABLE unrelated (id integer)");
 
     assertThat(writer.queryValue("INSERT INTO visits DEFAULT VALUES RETURNING id")).isEqualTo("1");
-    
   }
 
   @ParameterizedTest

@@ -78,12 +78,12 @@ record DeferredUpserts(
     LockWaits waits = context.getLockWaits();
     boolean hasStatementEnded = upserts.getFirst().statementNumber() < waits.getRestartStatement();
     boolean isReordering = waits.isReordering();
-    long version = context.getMetadata().version();
+
     // A statement that has ended cannot run again in another order, so it must wait for its rows.
     waits.setReordering(isReordering && !hasStatementEnded);
     try (var _ = context.pinMetadata()) {
       try {
-        writeRows(upserts, upserts.getLast().statementNumber());
+        writeRows(upserts);
       } catch (TooLargeException _) {
         upserts.forEach(this::writeInParts);
       }
@@ -101,10 +101,6 @@ record DeferredUpserts(
     } finally {
       waits.setReordering(isReordering);
     }
-    if (isReordering && context.getMetadata().version() != version) {
-      // Statements that run out of order must all read one snapshot.
-      throw SqlException.createChangedLockedRow();
-    }
   }
 
   /**
@@ -121,7 +117,7 @@ record DeferredUpserts(
   private void writeInParts(WriteBuffer.Upsert entry) {
     try {
       // The read does not see the earlier parts, which have other keys.
-      writeRows(List.of(entry), entry.statementNumber());
+      writeRows(List.of(entry));
     } catch (TooLargeException failure) {
       int rowCount = entry.upsert().getRowCount();
       if (rowCount == 1) {
@@ -132,14 +128,14 @@ record DeferredUpserts(
     }
   }
 
-  private void writeRows(List<WriteBuffer.Upsert> upserts, int readingStatement) {
+  private void writeRows(List<WriteBuffer.Upsert> upserts) {
     List<UpsertRead> reads;
     LockedRows rows;
     CatalogContents committedSchema;
     do {
       committedSchema = context.getCommittedSchema();
       reads = upserts.stream().map(entry -> createRead(entry.upsert())).toList();
-      rows = lockRows(upserts.getFirst().statementNumber(), reads, readingStatement);
+      rows = lockRows(upserts.getLast().statementNumber(), reads);
       if (rows.hasChanged()) {
         context.setMetadata(gateway.getMetadataReader().getLatestMetadata());
       }
@@ -173,12 +169,15 @@ record DeferredUpserts(
     }
   }
 
-  private LockedRows lockRows(int statementNumber, List<UpsertRead> reads, int readingStatement) {
+  /**
+   * A rollback of {@code statementNumber} releases all keys. The earlier upserts keep theirs
+   * through their prepares, which the flush sends next.
+   */
+  private LockedRows lockRows(int statementNumber, List<UpsertRead> reads) {
 
     try {
       // No client has seen these rows, and the prepares check them, so any snapshot will do.
-      return writes.lockUntilEnd(
-          statementNumber, reads.stream().map(UpsertRead::getRead).toList(), readingStatement);
+      return writes.lockUntilEnd(statementNumber, reads.stream().map(UpsertRead::getRead).toList());
     } catch (SqlException failure) {
       throw failure.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED
           ? new TooLargeException(failure)

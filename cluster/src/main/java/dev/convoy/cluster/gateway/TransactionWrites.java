@@ -12,6 +12,7 @@ import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
 import java.util.HashSet;
@@ -272,19 +273,18 @@ final class TransactionWrites {
             .toList();
     if (!reads.isEmpty()) {
       // The prepares check these keys, so the snapshot need not be confirmed first.
-      statementLocks.addReads(
-          reads, lockUntilEnd(context.getStatementNumber(), reads, context.getStatementNumber()));
+      statementLocks.addReads(reads, lockUntilEnd(context.getStatementNumber(), reads));
     }
   }
 
-  /** See {@link RowLocks#lockRows}. The rows include the writes before {@code readingStatement}. */
-  LockedRows lockUntilEnd(int statementNumber, List<KeyedRead> reads, int readingStatement) {
+  /** See {@link RowLocks#lockRows}. The rows include the writes before {@code statementNumber}. */
+  LockedRows lockUntilEnd(int statementNumber, List<KeyedRead> reads) {
     buffer.startLookups();
     MetadataSnapshot metadata = context.getMetadata();
     return context
         .getParticipants()
         .getRowLocks()
-        .lockRows(statementNumber, metadata, reads, createTokenFactory(readingStatement));
+        .lockRows(statementNumber, metadata, reads, createTokenFactory(statementNumber));
   }
 
   /**
@@ -338,8 +338,14 @@ final class TransactionWrites {
 
   /** Waits until the writes of the statements that have ended are prepared. */
   private void flushBuffer() {
+    Long reorderedVersion =
+        context.getLockWaits().isReordering() ? context.getMetadata().version() : null;
     upserts.evaluateUpserts();
     buffer.sendWrites();
+    if (reorderedVersion != null && context.getMetadata().version() != reorderedVersion) {
+      // Statements that run out of order must all read one snapshot.
+      throw SqlException.createChangedLockedRow();
+    }
   }
 
   /** See {@link Transaction#flushDeferredUpserts}. */

@@ -211,7 +211,7 @@ final class WriteBuffer {
 
   synchronized boolean isFull() {
     return byteCount > Limits.getLimit("write buffer bytes", 1, MAX_BYTES)
-        || (byteCount > 0 && memory.isHeldLimitExceeded());
+        || memory.isHeldLimitExceeded();
   }
 
   synchronized boolean containsAnyKey(long[] hashes) {
@@ -253,7 +253,7 @@ final class WriteBuffer {
         return;
       }
     }
-    participants.get().checkFailure();
+    // A cancellation ends only the wait, since the caller may be about to release the locks.
     startSending(participants.get(), EnumSet.of(State.HOLDING, State.LOOKING_UP), merger);
     runBetweenFlushes(() -> {});
   }

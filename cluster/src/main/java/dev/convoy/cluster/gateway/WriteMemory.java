@@ -86,7 +86,8 @@ final class WriteMemory {
      * Idle transactions keep what they hold, so the total of the node matters as well as the share.
      */
     synchronized boolean isHeldLimitExceeded() {
-      return heldBytes > getBufferBytes() || pool.isBufferLimitExceeded();
+      return heldBytes > SMALL_WRITE_BYTES
+          && (heldBytes > getBufferBytes() || pool.isBufferLimitExceeded());
     }
 
     void addInFlightBytes(long byteCount) {
