@@ -45,6 +45,7 @@ public final class CostMeter {
 
   private final World world = new World(1, 0);
   private Connection connection;
+private int lastDeletedId = 500;
 
   private interface Transaction {
     void run() throws SQLException;
@@ -91,9 +92,11 @@ public final class CostMeter {
     execute(
         "CREATE TABLE t (id bigint PRIMARY KEY, amount bigint NOT NULL)",
         "CREATE INDEX ON t (amount) INCLUDE (id)",
-        "CREATE TABLE events (id bigint)",
+        "CREATE TABLE u (LIKE t INCLUDING ALL)",
+"CREATE TABLE events (id bigint)",
         "INSERT INTO t SELECT i, i FROM generate_series(1, 1000) i",
-        "ANALYZE");
+        "INSERT INTO u TABLE t",
+"ANALYZE");
     Thread.sleep(SETTLING_TIME);
     Cost idleCost = measureCost(() -> {});
     for (Map.Entry<String, Transaction> form : listForms().entrySet()) {
@@ -141,7 +144,8 @@ public final class CostMeter {
         () -> execute("BEGIN", UPSERT.formatted(rows, "excluded.amount"), "COMMIT"));
     forms.put("upsert batch", () -> executeBatch(UPSERT.formatted("(?, 1)", "excluded.amount")));
     forms.put("update batch", () -> executeBatch(increment + "= ?"));
-    forms.put("merge", () -> execute(merge));
+    forms.put("mixed batch", this::executeMixedBatch);
+forms.put("merge",  () -> execute(merge));
     forms.put("update of a range", () -> execute(increment + "<= " + BATCH_SIZE));
     return forms;
   }
@@ -169,15 +173,31 @@ public final class CostMeter {
     }
   }
 
-  private void executeBatch(String sql) throws SQLException {
+private void executeBatch(String sql) throws SQLException {
     execute("BEGIN");
+    executeBatch(sql, 1, BATCH_SIZE);
+    execute("COMMIT");
+  }
+
+  /** The batch of the live load. The driver splits its first upsert in two. */
+  private void executeMixedBatch() throws SQLException {
+    String upsert = UPSERT.formatted("(?, " + lastDeletedId + ")", "excluded.amount");
+    execute("BEGIN");
+    executeBatch(upsert, 1, 380);
+    executeBatch("DELETE FROM t WHERE id = ?", lastDeletedId + 1, 20);
+    executeBatch(upsert.replace("INTO t", "INTO u"), 1, 95);
+    executeBatch("DELETE FROM u WHERE id = ?", lastDeletedId + 1, 5);
+    execute("COMMIT");
+    lastDeletedId += 20;
+  }
+
+  private void executeBatch(String sql, int firstId, int rowCount) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int id = 1; id <= BATCH_SIZE; id++) {
+      for (int id = firstId; id < firstId + rowCount; id++) {
         statement.setLong(1, id);
         statement.addBatch();
       }
       statement.executeBatch();
     }
-    execute("COMMIT");
   }
 }
