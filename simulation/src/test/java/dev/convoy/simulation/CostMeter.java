@@ -31,6 +31,7 @@ public final class CostMeter {
 
   private static final int REPETITION_COUNT = 5;
   private static final int BATCH_SIZE = 100;
+private static final int FIRST_DELETED_ID = 500;
   private static final int DATA_NODE_COUNT = 6;
   private static final int SHARD_COUNT = 6;
 
@@ -45,7 +46,7 @@ public final class CostMeter {
 
   private final World world = new World(1, 0);
   private Connection connection;
-private int lastDeletedId = 500;
+private int lastDeletedId = FIRST_DELETED_ID;
 
   private interface Transaction {
     void run() throws SQLException;
@@ -92,10 +93,10 @@ private int lastDeletedId = 500;
     execute(
         "CREATE TABLE t (id bigint PRIMARY KEY, amount bigint NOT NULL)",
         "CREATE INDEX ON t (amount) INCLUDE (id)",
-        "CREATE TABLE u (LIKE t INCLUDING ALL)",
+        
 "CREATE TABLE events (id bigint)",
         "INSERT INTO t SELECT i, i FROM generate_series(1, 1000) i",
-        "INSERT INTO u TABLE t",
+        
 "ANALYZE");
     Thread.sleep(SETTLING_TIME);
     Cost idleCost = measureCost(() -> {});
@@ -144,10 +145,11 @@ private int lastDeletedId = 500;
         () -> execute("BEGIN", UPSERT.formatted(rows, "excluded.amount"), "COMMIT"));
     forms.put("upsert batch", () -> executeBatch(UPSERT.formatted("(?, 1)", "excluded.amount")));
     forms.put("update batch", () -> executeBatch(increment + "= ?"));
-    forms.put("mixed batch", this::executeMixedBatch);
+    
 forms.put("merge",  () -> execute(merge));
     forms.put("update of a range", () -> execute(increment + "<= " + BATCH_SIZE));
-    return forms;
+    forms.put("mixed batch", this::executeMixedBatch);
+return forms;
   }
 
   private Cost measureCost(Transaction transaction) throws InterruptedException, SQLException {
@@ -179,11 +181,13 @@ private void executeBatch(String sql) throws SQLException {
     execute("COMMIT");
   }
 
-  /** The batch of the live load. The driver splits its first upsert in two. */
+  /** The batch of the live load. The driver splits its first upsert in two. The first run creates the second table, whose compactions would add messages to the other forms. */
   private void executeMixedBatch() throws SQLException {
     String upsert = UPSERT.formatted("(?, " + lastDeletedId + ")", "excluded.amount");
-    execute("BEGIN");
-    executeBatch(upsert, 1, 380);
+    if (lastDeletedId == FIRST_DELETED_ID) {
+      execute("CREATE TABLE u (LIKE t INCLUDING ALL)", "INSERT INTO u TABLE t");
+    }
+    execute("BEGIN"); executeBatch(upsert, 1, 380);
     executeBatch("DELETE FROM t WHERE id = ?", lastDeletedId + 1, 20);
     executeBatch(upsert.replace("INTO t", "INTO u"), 1, 95);
     executeBatch("DELETE FROM u WHERE id = ?", lastDeletedId + 1, 5);

@@ -53,7 +53,7 @@ record UpsertDeferral(
    */
   @Nullable StatementResult tryDefer(LocalPlan plan, List<FlatVector> parameters) {
     try (SessionSequences.Attempt attempt = context.sequences().startAttempt();
-        QueryResources resources = context.node().resources().openQuery(0)) {
+        QueryResources resources = context.node().resources().openQuery(Long.MAX_VALUE)) {
       LocalResult result =
           plan.tryRun(new KeyLookup(context), parameters, resources.createReservation());
       Batch rows = result == null ? null : concatenateBatches(result.batches());
