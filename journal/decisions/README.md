@@ -135,6 +135,7 @@
 
 ## SQL
 
+- [A default collation, and one derivation in the binder](sql/default_collation_in_the_binder.md)
 - [The ends of the calendar](sql/ends_of_the_calendar.md)
 - [Grouping keys are matched as bound expressions](sql/grouping_keys_as_bound_expressions.md)
 - [Identifiers are cut in the statement's text](sql/identifier_length.md)

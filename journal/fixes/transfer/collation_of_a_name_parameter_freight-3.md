@@ -8,4 +8,6 @@ Found by independent test, freight-3. A regression of the fix of [archive-1](uni
 
 **Open.** A fix was tried and undone: see [closure-1](split_collation_of_parameters_closure-1.md).
 
-**Test.** `KnownTransferIssueTest.givesTheCollationOfItsArgumentToAParameterOfTypeName` expects the failure.
+**Test.** `DefaultCollationTest.givesTheCollationOfItsArgumentToAParameterOfTypeName` expects the failure.
+
+**Ended in 0.4.0.** The cluster has a [default collation](../../decisions/sql/default_collation_in_the_binder.md), and the import rewrites nothing. Test: `DefaultCollationTest`, `DumpedCollationTest` and `RandomCollationTest`.

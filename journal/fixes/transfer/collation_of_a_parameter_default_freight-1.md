@@ -9,4 +9,6 @@ That is a regression: 0.3.0 and f95972d6 hid the row. With a column on the left,
 
 **Open.** A fix was tried and undone: see [closure-1](split_collation_of_parameters_closure-1.md).
 
-**Test.** `KnownTransferIssueTest.givesTheDefaultCollationToTheDefaultOfAParameter` expects the failure.
+**Test.** `DefaultCollationTest.givesTheDefaultCollationToTheDefaultOfAParameter` expects the failure.
+
+**Ended in 0.4.0.** The cluster has a [default collation](../../decisions/sql/default_collation_in_the_binder.md), and the import rewrites nothing. Test: `DefaultCollationTest`, `DumpedCollationTest` and `RandomCollationTest`.

@@ -8,4 +8,6 @@ Open. Found by independent test, closure-3. Release 0.3.0 answers the case corre
 
 **Fix.** None was tried.
 
-**Test.** `KnownTransferIssueTest.givesTheDefaultCollationToALiteralOfAnArrayDomain` expects the failure of the policy.
+**Test.** `DefaultCollationTest.givesTheDefaultCollationToALiteralOfAnArrayDomain` expects the failure of the policy.
+
+**Ended in 0.4.0.** The cluster has a [default collation](../../decisions/sql/default_collation_in_the_binder.md), and the import rewrites nothing. Test: `DefaultCollationTest`, `DumpedCollationTest` and `RandomCollationTest`.

@@ -11,3 +11,5 @@ Found by independent test, custody-2.
 **Test.** `ImportedMeaningTest.keepsTheDefaultCollationOfUnicode`; the domain's case was seen to fail without the fix.
 
 **Cost.** None.
+
+**Ended in 0.4.0.** The cluster has a [default collation](../../decisions/sql/default_collation_in_the_binder.md), and the import rewrites nothing. Test: `DefaultCollationTest`, `DumpedCollationTest` and `RandomCollationTest`.

@@ -14,3 +14,5 @@ So any rule that refuses the one refuses the other, whose import is documented a
 **Test.** `ImportedMeaningTest.refusesALinguisticDefaultCollation`. `KnownTransferIssueTest.refusesTextOfAnUnknownCollation` shows the open part.
 
 **Cost.** None.
+
+**Ended in 0.4.0.** A dump whose answers may depend on its locale [needs `--source-locale`](../../decisions/sql/default_collation_in_the_binder.md). Test: `DefaultCollationTest.refusesTextOfAnUnknownLocale`.

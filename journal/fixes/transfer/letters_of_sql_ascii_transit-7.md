@@ -13,3 +13,5 @@ Found by independent test, transit-7.
 **Test.** `DumpedCollationTest.mapsOnlyAsciiLettersOfSqlAscii`, seen to fail first, also expects the open failure. `DefaultCollationTest` checks the rule of subscriptions.
 
 **Cost.** Not measured.
+
+**Ended in 0.4.0.** A dump with text outside ASCII needs `--utf8-text`. A new subscription always needs `utf8_text`, since such text can arrive later. Test: `DumpedCollationTest.mapsOnlyAsciiLettersOfSqlAscii`, `SubscribedTextTest.refusesSqlAsciiWithoutOption`.

@@ -14,3 +14,5 @@ It happens if no table is rotated and the subscriber has not yet applied the ren
 **Test.** `KnownSubscriptionIssueTest.separatesRenamedEnumFromNewEnumOfItsName` is expected to fail.
 
 **Cost.** None; the product is unchanged.
+
+**Ended in 0.4.0.** A refresh follows the rename of each enum whose name a new table's enum has taken, and never reuses a local enum that stores another published one. Test: `SubscribedTextTest.separatesRenamedEnumFromNewEnumOfItsName`.

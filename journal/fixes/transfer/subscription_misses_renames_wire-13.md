@@ -19,3 +19,5 @@ A role's row has a version only in `pg_authid`, which `pg_read_all_data` can rea
 For the copy, `copiesNameThatObjectHasInSnapshot` and `SourceTransactionTest.repeatsCopyIfReferencedObjectIsRenamed`, whose nine cases failed first, and `continuesCopyIfReferencedObjectsKeepNames`. `repeatsCopyIfRenameIsRevertedWithinRead`, which failed first, covers the second read. `KnownSubscriptionIssueTest` shows the open part.
 
 **Cost.** Such a table is copied once after the upgrade, whenever an object of that kind is created, and for a value that names a recently altered object. The names are read before each commit, and a copy scans such a table twice. If a referenced object is renamed or dropped during each copy of that table, the copy never ends, and `last_error` says why. The same holds if one is altered during 200 consecutive parts of the second read. On a shared machine, a million rows took 4 s without DDL, and 8.5, 19 and 39 s with a `TRUNCATE` and a `GRANT` of referenced objects after pauses of 50, 10 and 2 ms.
+
+**Ended in 0.4.0.** A copy that names a role stops the subscription unless its user can read `pg_authid`. The extra read for other users is gone. Test: `SubscribedTextTest.stopsAtNameOfRoleWithoutAccessToItsVersion` and `copiesNameOfRoleThatIsRenamedDuringBothReads`.

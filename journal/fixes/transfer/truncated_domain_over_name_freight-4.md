@@ -9,3 +9,5 @@ Found by independent test, freight-4. A remainder of [transit-8](truncated_name_
 **Open.** It was recorded after the last change of 0.3.1, and no fix was tried.
 
 **Test.** `KnownTransferIssueTest.refusesAValueThatADomainOverNameTruncates` expects the failure.
+
+**Ended in 0.4.0.** The checked columns are those whose base type in the cluster is `name`. Test: `DefaultCollationTest.refusesAValueThatADomainOverNameTruncates`.

@@ -19,3 +19,5 @@ The cluster has no collation that maps all letters and yields to `C`, so the sam
 **Test.** `DumpedCollationTest` compares the imported definitions with PostgreSQL, and was seen to fail without the fix. It and `ImportedMeaningTest.keepsTheDefaultCollationOfUnicode` expect the open failures.
 
 **Cost.** Not measured.
+
+**Ended in 0.4.0.** The cluster has a [default collation](../../decisions/sql/default_collation_in_the_binder.md), and the import rewrites nothing. Test: `DefaultCollationTest`, `DumpedCollationTest` and `RandomCollationTest`.

@@ -79,6 +79,7 @@ class BackupFidelityTest {
 
   @Test
   void restoresTheCollationsAndRowResultsOfOldAndNewDefinitions() throws Exception {
+    client.execute("ALTER DATABASE convoy SET lc_ctype = 'C.legacy'");
     client.execute("CREATE SCHEMA geography; SET search_path = geography");
     String definitions =
         """

@@ -7,7 +7,6 @@ import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -15,7 +14,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,10 +63,20 @@ final class DumpedCollationTest {
       SELECT upper(nspname || 'ä') FROM pg_namespace WHERE nspname ~ '^public$'
       """;
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private static TestCluster cluster;
   private SqlClient postgres;
   private SqlClient convoy;
   @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(1, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
 
   @BeforeEach
   void createDatabase() throws Exception {
@@ -213,19 +224,20 @@ final class DumpedCollationTest {
     for (String value : List.of("fold('ä')", "upper(a)", "upper(b)", "upper(c)", "get_letter()")) {
 
       String sql = "SELECT " + value + " FROM labels, towns";
-      String actual = convoy.queryValue(sql);
-      String expected = postgres.queryValue(sql);
-      KnownIssues.expectFailure("archive-1", () -> assertThat(actual).as(sql).isEqualTo(expected));
+      assertThat(convoy.queryValue(sql)).as(sql).isEqualTo(postgres.queryValue(sql));
     }
   }
 
   /** transit-7 */
   @Test
   void mapsOnlyAsciiLettersOfSqlAscii() throws Exception {
-    importText("SQL_ASCII", "text", "äb").getCheckedOutput();
+    CommandResult refusal = importText("SQL_ASCII", "text", "äb");
+    assertThat(refusal.exitStatus()).as(refusal.output()).isEqualTo(1);
+    assertThat(refusal.output()).contains("--utf8-text");
+
+    TransferCommands.runCommand(cluster, "import", directory.resolve("dump.sql"), "--utf8-text")
+        .getCheckedOutput();
     assertThat(convoy.queryValue("SELECT upper(label) FROM labels")).isEqualTo("äB");
-    String length = convoy.queryValue("SELECT length(label) FROM labels");
-    KnownIssues.expectFailure("transit-7", () -> assertThat(length).isEqualTo("3"));
   }
 
   /** transit-8 */

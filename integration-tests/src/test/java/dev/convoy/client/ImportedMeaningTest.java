@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,9 +34,20 @@ final class ImportedMeaningTest {
       INSERT INTO kept.bills VALUES (1, 'ä');
       """;
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private static TestCluster cluster;
   private SqlClient client;
   @TempDir Path directory;
+
+  /** An import can change the default collation, so the cluster is not shared. */
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(1, 2);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
 
   @BeforeEach
   void connect() throws SQLException {
@@ -339,16 +352,9 @@ final class ImportedMeaningTest {
         .isEqualTo("ÄÄÄÄäää");
     assertThat(client.queryRows("SELECT folded FROM kept.paths WHERE depth > 0 ORDER BY depth"))
         .containsExactly("Ö", "ÖÄ");
-    KnownIssues.expectFailure(
-        "custody-2",
-        () ->
-            assertThat(client.queryValue("SELECT upper(details ->> 0) FROM kept.towns"))
-                .isEqualTo("Ä"));
-    KnownIssues.expectFailure(
-        "archive-1",
-        () ->
-            assertThat(client.queryValue("SELECT upper(title) = upper('ä') FROM kept.towns"))
-                .isEqualTo("t"));
+    assertThat(client.queryValue("SELECT upper(details ->> 0) FROM kept.towns")).isEqualTo("Ä");
+    assertThat(client.queryValue("SELECT upper(title) = upper('ä') FROM kept.towns"))
+        .isEqualTo("t");
   }
 
   @Test
@@ -514,7 +520,10 @@ final class ImportedMeaningTest {
 
   private CommandResult importDump(String dump, String... options) throws IOException {
     Path file = Files.writeString(directory.resolve("dump.sql"), dump);
-    return runCommand(
-        cluster, Stream.concat(Stream.of("import", file), Stream.of(options)).toArray());
+    Stream<Object> command =
+        dump.contains("CREATE DATABASE ")
+            ? Stream.of("import", file)
+            : Stream.of("import", file, "--source-locale=C");
+    return runCommand(cluster, Stream.concat(command, Stream.of(options)).toArray());
   }
 }

@@ -12,7 +12,6 @@ import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -44,18 +43,7 @@ final class KnownTransferIssueTest {
   @AfterEach
   void clearCluster() throws SQLException {
     TransferCommands.clearCluster(client);
-    client.execute("DROP FUNCTION IF EXISTS is_secret, is_listed, get_next CASCADE");
-    client.execute("DROP DOMAIN IF EXISTS handle");
-  }
-
-  @Test
-  void refusesTextOfAnUnknownCollation() throws Exception {
-    Path dump =
-        Files.writeString(
-            directory.resolve("dump.sql"), "CREATE TABLE public.cities (\n    name text\n);\n");
-    CommandResult result = runCommand(cluster, "import", dump);
-    KnownIssues.expectFailure(
-        "N15", () -> assertThat(result.output()).contains("--byte-order-text"));
+    client.execute("DROP FUNCTION IF EXISTS get_next CASCADE");
   }
 
   @Test
@@ -116,74 +104,6 @@ final class KnownTransferIssueTest {
     KnownIssues.expectFailure("archive-6", () -> assertThat(hasWaited).isFalse());
   }
 
-  @Test
-  void givesTheDefaultCollationToTheDefaultOfAParameter() throws Exception {
-    importPolicy(
-        """
-        CREATE FUNCTION public.is_secret(label text, secret text DEFAULT 'Ärzte'::text) RETURNS boolean
-            LANGUAGE sql AS $$SELECT lower(label) = lower(secret)$$;""");
-    List<String> ids = queryVisibleIds();
-    KnownIssues.expectFailure("freight-1", () -> assertThat(ids).containsExactly("2"));
-  }
-
-  @Test
-  void givesTheDefaultCollationToAnArrayLiteralOfAQuotedBody() throws Exception {
-    importPolicy(
-        """
-        CREATE FUNCTION public.is_listed(label text, secrets text[]) RETURNS boolean
-            LANGUAGE sql AS $$SELECT lower(label) = lower(secrets[1])$$;
-        CREATE FUNCTION public.is_secret(label text) RETURNS boolean
-            LANGUAGE sql AS $$SELECT public.is_listed(label, '{Ärzte}')$$;""");
-    List<String> ids = queryVisibleIds();
-    KnownIssues.expectFailure("freight-2", () -> assertThat(ids).containsExactly("2"));
-  }
-
-  @Test
-  void givesTheDefaultCollationToALiteralOfAnArrayDomain() throws Exception {
-    importPolicy(
-        """
-        CREATE DOMAIN public.handle AS text[];
-        CREATE FUNCTION public.is_listed(label text, secrets public.handle) RETURNS boolean
-            LANGUAGE sql AS $$SELECT lower(label) = lower(secrets[1])$$;
-        CREATE FUNCTION public.is_secret(label text) RETURNS boolean
-            LANGUAGE sql AS $$SELECT public.is_listed(label, '{Ärzte}')$$;""");
-    List<String> ids = queryVisibleIds();
-    KnownIssues.expectFailure("closure-3", () -> assertThat(ids).containsExactly("2"));
-  }
-
-  @Test
-  void givesTheCollationOfItsArgumentToAParameterOfTypeName() throws Exception {
-    importPolicy(
-        """
-        CREATE FUNCTION public.is_secret(label name) RETURNS boolean
-            LANGUAGE sql AS $$SELECT lower(label) = 'ärzte'$$;""");
-    List<String> ids = queryVisibleIds();
-    KnownIssues.expectFailure("freight-3", () -> assertThat(ids).containsExactly("2"));
-  }
-
-  @Test
-  void refusesAValueThatADomainOverNameTruncates() throws Exception {
-    Path dump =
-        Files.writeString(
-            directory.resolve("dump.sql"),
-            """
-            CREATE DATABASE shop WITH ENCODING = 'LATIN1' LOCALE = 'C';
-            CREATE DOMAIN public.handle AS name;
-            CREATE TABLE public.users (
-                login public.handle
-            );
-            COPY public.users (login) FROM stdin;
-            %s
-            \\.
-            """
-                .formatted("ä".repeat(40)));
-    CommandResult result = runCommand(cluster, "import", dump);
-    if (result.exitStatus() == 0) {
-      assertThat(client.queryValue("SELECT length(login) FROM users")).isEqualTo("31");
-    }
-    KnownIssues.expectFailure("freight-4", () -> assertThat(result.exitStatus()).isEqualTo(1));
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -209,39 +129,5 @@ final class KnownTransferIssueTest {
     runCommand(cluster, "restore", "--directory", directory, "--table=bills").getCheckedOutput();
     String hasSequence = client.queryValue("SELECT to_regclass('numbers') IS NOT NULL");
     KnownIssues.expectFailure("freight-5", () -> assertThat(hasSequence).isEqualTo("t"));
-  }
-
-  /** Imports a table whose policy hides each row for which is_secret of {@code functions} holds. */
-  private void importPolicy(String functions) throws Exception {
-    Path dump =
-        Files.writeString(
-            directory.resolve("dump.sql"),
-            """
-            CREATE DATABASE shop WITH ENCODING = 'UTF8' LOCALE = 'C.utf8';
-            %s
-            CREATE TABLE public.notes (
-                id integer,
-                label text
-            );
-            INSERT INTO public.notes VALUES (1, 'Ärzte'), (2, 'other');
-            ALTER TABLE public.notes ENABLE ROW LEVEL SECURITY;
-            CREATE POLICY visible ON public.notes USING ((NOT public.is_secret(label)));
-            """
-                .formatted(functions));
-    runCommand(cluster, "import", dump).getCheckedOutput();
-  }
-
-  /** Returns the ids that the policy shows to a reader, of which 2 is visible in any collation. */
-  private static List<String> queryVisibleIds() throws SQLException {
-    client.execute("CREATE ROLE note_reader IN ROLE pg_read_all_data");
-    client.execute("SET ROLE note_reader");
-    try {
-      List<String> ids = client.queryRows("SELECT id FROM notes ORDER BY id");
-      assertThat(ids).contains("2");
-      return ids;
-    } finally {
-      client.execute("RESET ROLE");
-      client.execute("DROP ROLE note_reader");
-    }
   }
 }

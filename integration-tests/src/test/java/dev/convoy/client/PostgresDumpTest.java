@@ -170,7 +170,9 @@ class PostgresDumpTest {
     assertThat(process.errorReader().readAllAsString()).isEmpty();
     assertThat(process.waitFor()).isZero();
     return TransferCommands.runCommand(
-        cluster, Stream.concat(Stream.of("import", dump), Stream.of(importOptions)).toArray());
+        cluster,
+        Stream.concat(Stream.of("import", dump, "--source-locale=C"), Stream.of(importOptions))
+            .toArray());
   }
 
   @ParameterizedTest

@@ -96,6 +96,7 @@ final class RefusedDefinitionTest {
             true,
             predicateVersion,
             null,
+            null,
             null),
         IndexBinder::bindMaintainedPredicate);
   }

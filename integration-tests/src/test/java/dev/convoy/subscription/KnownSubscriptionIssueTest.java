@@ -1,22 +1,17 @@
 package dev.convoy.subscription;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class KnownSubscriptionIssueTest {
   private static TestCluster cluster;
@@ -48,39 +43,8 @@ class KnownSubscriptionIssueTest {
         SqlClient _ = source;
         SqlClient _ = convoy) {
       convoy.execute("DROP SUBSCRIPTION IF EXISTS feed");
-      convoy.execute("DROP TABLE IF EXISTS t, notes, own CASCADE; DROP TYPE IF EXISTS status");
-      convoy.execute("DROP TYPE IF EXISTS status_old");
+      convoy.execute("DROP TABLE IF EXISTS t, own CASCADE; DROP TYPE IF EXISTS status");
     }
-  }
-
-  @Test
-  void copiesNameOfRoleThatIsRenamedDuringBothReads() throws Exception {
-    source.execute("CREATE ROLE target");
-    RevertedRenames renames = new RevertedRenames(server, cluster);
-    renames.createSubscription("'target'::regrole");
-    renames.renameDuringReads("ALTER ROLE %s RENAME TO %s", 2);
-    SourceServer.assertSameRows(source, convoy, "feed");
-    List<String> actual = convoy.queryRows("SELECT link FROM notes");
-    KnownIssues.expectFailure("wire-13", () -> assertThat(actual).containsExactly("target"));
-  }
-
-  /** The local enum keeps its name while a local table shares it or the subscriber is disabled. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void separatesRenamedEnumFromNewEnumOfItsName(boolean isShared) throws Exception {
-    String createSql =
-        "CREATE TYPE status AS ENUM ('open', 'done'); CREATE TABLE %s AS SELECT 'done'::status AS v";
-    source.execute(createSql.formatted("t") + "; CREATE PUBLICATION feed FOR ALL TABLES");
-    convoy.execute(SourceServer.formatCreate("feed", server));
-    SourceServer.assertSameRows(source, convoy, "feed", "TABLE t");
-    convoy.execute(isShared ? "CREATE TABLE own (v status)" : "ALTER SUBSCRIPTION feed DISABLE");
-    source.execute("ALTER TYPE status RENAME TO status_old; " + createSql.formatted("notes"));
-    convoy.execute("ALTER SUBSCRIPTION feed REFRESH PUBLICATION");
-    convoy.execute("ALTER SUBSCRIPTION feed ENABLE");
-    source.execute("ALTER TYPE status ADD VALUE 'late'");
-    SourceServer.assertSameRows(source, convoy, "feed", "SELECT enum_range(v)::text FROM notes");
-    List<String> actual = convoy.queryRows("SELECT enum_range(v)::text FROM t");
-    KnownIssues.expectFailure("refresh-1", () -> assertThat(actual).containsExactly("{open,done}"));
   }
 
   @ParameterizedTest

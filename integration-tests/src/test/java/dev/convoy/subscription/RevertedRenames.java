@@ -13,7 +13,7 @@ import java.util.concurrent.Future;
  * is between two TOAST values, at each of which a lock on the TOAST index blocks COPY.
  */
 record RevertedRenames(ReferenceServer server, TestCluster cluster) {
-  /** Creates the disabled subscription feed, whose user cannot read pg_authid. */
+  /** Creates the disabled subscription feed. */
   void createSubscription(String linkSql) throws SQLException {
     try (SqlClient source = new SqlClient(server.connect());
         SqlClient convoy = new SqlClient(cluster.connect(1))) {
@@ -21,7 +21,7 @@ record RevertedRenames(ReferenceServer server, TestCluster cluster) {
           """
           CREATE TABLE notes AS SELECT long_text AS prefix, %s AS link, long_text AS suffix
           FROM (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 300) n) texts (long_text);
-          CREATE PUBLICATION feed FOR TABLE notes; CREATE USER reader REPLICATION; GRANT SELECT ON notes TO reader
+          CREATE PUBLICATION feed FOR TABLE notes; CREATE USER reader REPLICATION; GRANT pg_read_all_data TO reader
           """
               .formatted(linkSql));
       convoy.execute(

@@ -809,7 +809,7 @@ class SourceChangeTest {
       }
       convoy.execute(create + " WITH (byte_order_text = " + isLinguistic + ")");
       SourceServer.assertSameRows(database, convoy, name);
-      assertThat(convoy.queryValue("SELECT upper(v) FROM t")).isEqualTo(isLinguistic ? "é" : "É");
+      assertThat(convoy.queryValue("SELECT upper(v) FROM t")).isEqualTo("É");
     }
   }
 

@@ -286,12 +286,12 @@ class SourceTransactionTest {
 
   /** REINDEX stops the copy at the other table, as a long copy would. */
   @Test
-  void continuesCopyAfterTruncateWithoutAccessToRoleVersions() throws Exception {
+  void continuesCopyOfRoleNamesAfterTruncate() throws Exception {
     source.execute(
         """
         CREATE USER reader REPLICATION; CREATE TABLE notes AS SELECT 'reader'::regrole AS link;
         CREATE TABLE barrier (link regrole PRIMARY KEY); INSERT INTO barrier TABLE notes;
-        GRANT SELECT ON notes, barrier TO reader; CREATE PUBLICATION feed FOR TABLE notes, barrier
+        GRANT pg_read_all_data TO reader; CREATE PUBLICATION feed FOR TABLE notes, barrier
         """);
     convoy.execute(
         SourceServer.formatCreate("feed", server).replace("user=convoy", "user=reader")

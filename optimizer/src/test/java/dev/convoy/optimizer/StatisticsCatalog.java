@@ -171,6 +171,7 @@ public final class StatisticsCatalog implements Catalog {
                 index.isReady(),
                 version,
                 null,
+                null,
                 null));
   }
 

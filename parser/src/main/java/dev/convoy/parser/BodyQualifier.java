@@ -6,6 +6,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.function.StringFunctions;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Adds schemas to the relation names in the quoted body of a function with a fixed search path. */
 public final class BodyQualifier {
@@ -30,7 +31,7 @@ public final class BodyQualifier {
 
   private static String qualifyBody(
       String creationSql, PostgresParser.CreateFunctionContext function, SchemaResolver resolver) {
-    PostgresParser.StringContext body = DefaultCollationRewriter.findQuotedBody(function);
+    PostgresParser.StringContext body = findQuotedBody(function);
     String searchPath =
         ((Statement.CreateFunction) FunctionBuilder.buildCreateFunction(function)).searchPath();
     if (body == null || searchPath == null) {
@@ -49,9 +50,24 @@ public final class BodyQualifier {
                         .orElse("")
                     + Lexemes.getSourceText(name));
     return SqlParser.replaceRanges(
-        creationSql,
-        List.of(body),
-        SqlParser::getRange,
-        _ -> DefaultCollationRewriter.quoteBody(body, qualified));
+        creationSql, List.of(body), SqlParser::getRange, _ -> quoteBody(body, qualified));
+  }
+
+  static PostgresParser.@Nullable StringContext findQuotedBody(
+      PostgresParser.CreateFunctionContext function) {
+    return function.functionOption().stream()
+        .filter(option -> option.AS() != null)
+        .map(PostgresParser.FunctionOptionContext::string)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String quoteBody(PostgresParser.StringContext original, String sql) {
+    if (original.DOLLAR_STRING() == null) {
+      return "'" + sql.replace("'", "''") + "'";
+    }
+    String text = original.getText();
+    String delimiter = text.substring(0, text.indexOf('$', 1) + 1);
+    return delimiter + sql + delimiter;
   }
 }

@@ -56,7 +56,7 @@ public final class ColumnUses {
   private static ParserRuleContext parseBody(ParserRuleContext creation) {
     PostgresParser.StringContext quotedBody =
         creation.getChild(0) instanceof PostgresParser.CreateFunctionContext function
-            ? DefaultCollationRewriter.findQuotedBody(function)
+            ? BodyQualifier.findQuotedBody(function)
             : null;
     return quotedBody == null ? creation : NameQualifier.parseTree(Lexemes.getString(quotedBody));
   }

@@ -61,6 +61,9 @@ public record BackupCatalog(
     /** The {@code sql} of this kind is not run, but reported as left out. */
     public static final String OMISSION_KIND = "omission";
 
+    /** The {@code sql} of this kind sets the default collation of the cluster. */
+    public static final String COLLATION_KIND = "default collation";
+
     /** Replaces the setval of a sequence whose position is unknown. No backup contains it. */
     public static final String UNKNOWN_POSITION = "/* position unknown after a loss of data */";
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR}; else 0
  * @param elementType the element type of an array, else null
  * @param enumType the definition of an enum, else null
- * @param collation that of a string type; null for C
+ * @param collation that of a string type; null for the {@link DefaultCollation}
  */
 @Tag("SqlType")
 public record SqlType(
@@ -113,6 +113,16 @@ public record SqlType(
       case TEXT, VARCHAR, CHAR, NAME -> true;
       default -> false;
     };
+  }
+
+  /** Returns the collation of a string or of an array of strings. */
+  public @Nullable Collation getCollation() {
+    return getScalarType().collation;
+  }
+
+  /** Returns the collation that PostgreSQL gives to a constant of this built-in type. */
+  public @Nullable Collation getTypeCollation() {
+    return getScalarType().kind == TypeKind.NAME ? Collation.C : null;
   }
 
   /** Sets the collation of a string or of an array of strings. Returns any other type as it is. */
@@ -251,7 +261,7 @@ public record SqlType(
     };
   }
 
-  /** Adds the collation of {@code source}, unless that is C. */
+  /** Adds the collation of {@code source}, unless that is the default. */
   public SqlType inheritCollation(SqlType source) {
     Collation inherited = source.getScalarType().collation;
     return inherited == null ? this : withCollation(inherited);

@@ -18,6 +18,7 @@ import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.DefaultCollations;
 import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.SequencePosition;
@@ -249,6 +250,9 @@ public final class MetadataState implements ReplicatedState {
       catalog.replaceContents(legacy.catalog().convertContents(), index);
       legacy.resumeLosses(losses, lineage.hasAcceptedLoss());
       legacy = null;
+    }
+    if (!previousVersion.isAtLeast(ClusterVersion.V6) && version.isAtLeast(ClusterVersion.V6)) {
+      catalog.replaceContents(DefaultCollations.upgradeContents(catalog.getSchema()), index);
     }
     // A new cluster has no commit, and so no definition.
     if (!previousVersion.isAtLeast(version)

@@ -7,6 +7,7 @@ import dev.convoy.cluster.access.DefaultPrivilegeScope;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.Tag;
 import dev.convoy.types.io.ClusterVersion;
 import dev.convoy.types.io.RecordCodec;
@@ -141,4 +142,7 @@ public sealed interface CatalogEntry {
   @Tag("RestoredSegmentCount")
   record RestoredSegmentCount(RestoreState.SourceShard key, @Nullable Integer value)
       implements CatalogEntry {}
+
+  @Tag("DatabaseCollation")
+  record DatabaseCollation(String key, @Nullable DefaultCollation value) implements CatalogEntry {}
 }

@@ -7,6 +7,7 @@ import dev.convoy.cluster.access.DefaultPrivilegeScope;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.io.ClusterVersion;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -61,6 +62,10 @@ public final class CatalogMap<K extends Comparable<K>, V> {
   /** The parameter values for all roles, by database name. */
   public static final CatalogMap<String, Map<String, String>> DATABASE_SETTINGS =
       new CatalogMap<>(CatalogEntry.DatabaseSettings.class, CatalogEntry.DatabaseSettings::new);
+
+  /** By database name. See {@link DefaultCollations}. */
+  public static final CatalogMap<String, DefaultCollation> DEFAULT_COLLATIONS =
+      new CatalogMap<>(CatalogEntry.DatabaseCollation.class, CatalogEntry.DatabaseCollation::new);
 
   /** By snapshot id. */
   public static final CatalogMap<Integer, RetainedSnapshot> RETAINED_SNAPSHOTS =

@@ -7,6 +7,7 @@ import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
@@ -148,5 +149,10 @@ public record SchemaCatalog(CatalogContents schema, Map<Long, Supplier<TableStat
   @Override
   public List<Long> listReferencingIds(long relationId) {
     return schema.listReferencingIds(relationId);
+  }
+
+  @Override
+  public DefaultCollation getDefaultCollation() {
+    return DefaultCollations.getDefault(schema);
   }
 }

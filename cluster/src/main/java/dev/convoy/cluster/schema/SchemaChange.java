@@ -243,4 +243,17 @@ public sealed interface SchemaChange {
       CatalogEditor.requireUnchanged(contents.listDependentIds(relationId).equals(viewIds), name);
     }
   }
+
+  /** Fails if an object {@linkplain DefaultCollations#findDependent depends} on the default. */
+  @Tag("RequireNoCollationDependent")
+  record RequireNoCollationDependent() implements Precondition {
+    @Override
+    public void checkContents(CatalogContents contents) {
+      DefaultCollations.findDependent(contents)
+          .ifPresent(
+              dependent -> {
+                throw CatalogContents.createConcurrentChangeFailure(dependent.name());
+              });
+    }
+  }
 }

@@ -239,7 +239,11 @@ public final class Binder {
     List<TableConstraint.Check> invalidChecks = new ArrayList<>(listInvalidChecks(domain.value()));
     for (TableConstraint.Check check : domain.checks()) {
       try {
-        var _ = bindChecks(domain.createValueTable(), List.of(check));
+        var _ =
+            bindChecks(
+                new UserTypes(createContext(Parameters.createValues(List.of())))
+                    .createValueTable(domain),
+                List.of(check));
       } catch (SqlException failure) {
         if (StoredViews.isTransient(failure)) {
           throw failure;

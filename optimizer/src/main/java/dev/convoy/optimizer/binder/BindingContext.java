@@ -58,6 +58,7 @@ final class BindingContext {
   final Parameters parameters;
   final ExpressionFactory factory;
   final TextNormalizer textNormalizer;
+  final Collations collations;
   final IdAllocator ids = new IdAllocator();
   final PlanProperties properties = new PlanProperties();
   final DeferredValues deferredValues = new DeferredValues(ids, properties);
@@ -191,8 +192,13 @@ final class BindingContext {
     this.sessionFunctions = functions;
     this.parameters = parameters;
     this.textNormalizer = new TextNormalizer(this, evaluation);
+    this.collations = new Collations(this, catalog.getDefaultCollation());
     this.factory =
-        new ExpressionFactory(evaluation, new RelationLiterals(this), textNormalizer::recordValue);
+        new ExpressionFactory(
+            evaluation,
+            catalog.getDefaultCollation(),
+            new RelationLiterals(this),
+            textNormalizer::recordValue);
   }
 
   /** Returns nothing unless {@code name} has an id. Raises an error if no object has that id. */

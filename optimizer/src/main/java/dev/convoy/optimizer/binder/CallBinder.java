@@ -12,7 +12,6 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.BoxedValues;
-import dev.convoy.types.Collation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -125,7 +124,7 @@ final class CallBinder {
     List<Expression> arguments =
         SequenceCalls.isSequenceCall(call)
             ? new SequenceCalls(context).bindArguments(expressions, call)
-            : expressions.applyExplicitCollation(call.arguments(), jsonCalls.bindArguments(call));
+            : context.collations.unifyOperands(call.arguments(), jsonCalls.bindArguments(call));
 
     FunctionInvocation invocation =
         SequenceCalls.namesSequence(call)
@@ -153,6 +152,9 @@ final class CallBinder {
           "*, DISTINCT, ORDER BY or FILTER specified, but "
               + name
               + " is not an aggregate function");
+    }
+    if (invocation != null) {
+      context.collations.declareResult(call, invocation.deriveResult());
     }
     return invocation != null
         ? result
@@ -319,9 +321,8 @@ final class CallBinder {
             ? block.groupingSetCalls.addCall(name, converted, signature.resultType())
             : block.setCalls.addCall(
                 name, block.grouping.keys.replaceArgumentCasts(converted), signature.resultType());
-    return CollatedCalls.hasCollation(arguments)
-        ? context.coerce(result, result.type().withCollation(Collation.C_UTF8))
-        : result;
+    return context.coerce(
+        result, result.type().withCollation(CollatedCalls.mergeCollations(arguments)));
   }
 
   static List<SqlType> getTypes(List<Expression> values) {

@@ -350,6 +350,12 @@ final class ComparisonBinder {
           SqlState.SYNTAX_ERROR,
           "subquery has too " + (right.size() > left.size() ? "many" : "few") + " columns");
     }
+    if (left.size() == 1 && !OPERATORS.containsKey(quantified.symbol())) {
+      List<Expression> operands =
+          context.collations.unifyQuantified(quantified, left.getFirst(), right.getFirst());
+      left = operands.subList(0, 1);
+      right = operands.subList(1, 2);
+    }
     // x op ALL s is NOT (x negated_op ANY s).
     String negatedSymbol = quantified.isAll() ? NEGATED_SYMBOLS.get(quantified.symbol()) : null;
     Expression test =
@@ -383,7 +389,8 @@ final class ComparisonBinder {
         };
     Expression match =
         context.factory.createCall(
-            prefix + (quantified.isAll() != isNegated ? "_all" : "_any"), List.of(left, array));
+            prefix + (quantified.isAll() != isNegated ? "_all" : "_any"),
+            context.collations.unifyQuantified(quantified, left, array));
     return isNegated ? new Not(match) : match;
   }
 }

@@ -85,7 +85,8 @@ final class CompositeValues {
       case Term.FunctionCall call when JsonColumns.isMemberCall(call) ->
           createRecord(List.copyOf(new JsonColumns(scope).bindMembers(call).values()));
       case Term.Subquery(Query query) when !scope.block().grouping.isAggregated() ->
-          expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
+          context.collations.assignCollation(
+              term, expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED));
 
       default -> expressions.bindTerm(term);
     };

@@ -38,7 +38,7 @@ record DomainBinder(BindingContext context) {
                 new ObjectBinder(context).getSchemaOfNewType(create.name()),
                 create.name().name(),
                 new UserTypes(context)
-                    .resolveType(value.type())
+                    .resolveBaseType(value.type())
                     .withName(value.name())
                     .withNullable(!value.isNotNull()),
                 List.of()),
@@ -133,7 +133,7 @@ record DomainBinder(BindingContext context) {
   }
 
   private DomainDescriptor applyChange(DomainDescriptor domain, TableChange change) {
-    TableDescriptor table = domain.createValueTable();
+    TableDescriptor table = new UserTypes(context).createValueTable(domain);
     ColumnDescriptor value = domain.value();
     ConstraintDraft checks =
         new ConstraintDraft(
@@ -174,15 +174,17 @@ record DomainBinder(BindingContext context) {
   }
 
   /**
-   * A stored check is bound with the collation of its domain, whereas PostgreSQL gives VALUE that
-   * of the base type. COALESCE keeps that collation from overriding those of other operands.
+   * Under the legacy rules, a stored check is bound with the collation of its domain, whereas
+   * PostgreSQL gives VALUE that of the base type. COALESCE keeps that collation from overriding
+   * those of other operands.
    */
   private String applyBaseCollation(ColumnDescriptor value, String conditionSql) {
     Collation collation =
         DomainDescriptor.findDomain(context.catalog, value)
             .map(base -> base.value().type().getScalarType().collation())
             .orElse(null);
-    if (collation == value.type().getScalarType().collation()
+    if (!context.collations.isLegacy()
+        || collation == value.type().getCollation()
         || context.definitionRules.keepsArgumentCollation()
         || RowExpressions.containsQuery(SqlParser.parseExpression(conditionSql))) {
       return conditionSql;

@@ -6,7 +6,6 @@ import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.ColumnDescriptor;
-import dev.convoy.plan.evaluation.CollatedCalls;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
@@ -20,7 +19,6 @@ import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.Cancellation;
-import dev.convoy.types.Collation;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -32,7 +30,6 @@ import dev.convoy.types.numeric.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the value expressions of one clause. */
@@ -56,10 +53,14 @@ final class ExpressionBinder {
     Cancellation.checkCancellation();
     Block block = scope.block();
     if (!block.readsGroups()) {
-      return context.parameters.inferTypes(translateTerm(term));
+      return bindUngrouped(term);
     }
-    return block.grouping.keys.bindTerm(
-        term, () -> context.parameters.inferTypes(translateTerm(term)));
+    return block.grouping.keys.bindTerm(term, () -> bindUngrouped(term));
+  }
+
+  private Expression bindUngrouped(Term term) {
+    return context.collations.assignCollation(
+        term, context.parameters.inferTypes(translateTerm(term)));
   }
 
   List<Expression> bindTerms(List<Term> terms) {
@@ -98,13 +99,14 @@ final class ExpressionBinder {
           throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
       case Term.Parameter(int number) ->
           scope.arguments() == null
-              ? context.parameters.getParameter(number)
+              ? bindParameter(term, number)
               : scope.arguments().get(number - 1);
       case Term.Name(List<String> parts) -> {
         Expression argument = FunctionInliner.findArgument(scope, parts);
         yield argument != null ? argument : scope.resolveColumn(parts);
       }
-      case Term.Collated(Term operand, String name) -> applyCollation(bindTerm(operand), name);
+      case Term.Collated(Term operand, String name) ->
+          context.collations.applyClause(bindTerm(operand), name);
       case Term.Star star
           when CompositeValues.resolveWholeRow(scope, star)
               instanceof Term.Name(List<String> parts) ->
@@ -152,7 +154,7 @@ final class ExpressionBinder {
 
       case Term.Subscript(Term array, Term index) -> bindSubscript(array, index);
       case Term.CaseWhen caseWhen -> bindCase(caseWhen);
-      case Term.TypeCast(Term operand, TypeName type) -> bindCast(operand, type);
+      case Term.TypeCast cast -> bindCast(cast);
       case Term.FunctionCall call ->
           call.hasBuiltInName("pg_typeof") && call.arguments().size() == 1
               ? bindTypeOf(call)
@@ -160,35 +162,16 @@ final class ExpressionBinder {
     };
   }
 
-  /** Lets COLLATE "C" on one of {@code terms} override the collations of the other operands. */
-  List<Expression> applyExplicitCollation(List<Term> terms, List<Expression> operands) {
-    return CollatedCalls.hasCollation(operands)
-            && terms.stream().anyMatch(ExpressionBinder::hasExplicitByteOrder)
-        ? operands.stream().map(operand -> applyCollation(operand, "C")).toList()
-        : operands;
-  }
-
-  /** Returns {@code type}, the common one of several operands, under the rule above. */
-  static SqlType applyExplicitCollation(Stream<Term> terms, SqlType type) {
-    return type.isCollatable() && terms.anyMatch(ExpressionBinder::hasExplicitByteOrder)
-        ? UserTypes.applyCollation(type, "C")
-        : type;
-  }
-
-  private static boolean hasExplicitByteOrder(Term term) {
-    return term instanceof Term.Collated(_, String name) && Collation.resolveName(name) == null;
+  private Expression bindParameter(Term term, int number) {
+    Expression value = context.parameters.getParameter(number);
+    if (value.type().isCollatable()) {
+      context.collations.declareResult(term, context.collations.deriveFromType(value.type()));
+    }
+    return value;
   }
 
   List<Expression> bindOperands(List<Term> terms) {
-    return applyExplicitCollation(terms, bindTerms(terms));
-  }
-
-  private Expression applyCollation(Expression value, String name) {
-    if (Collation.resolveName(name) == null && !value.type().isCollatable()) {
-      return value;
-    }
-    Expression text = context.resolveUnknown(value);
-    return context.coerce(text, UserTypes.applyCollation(text.type(), name));
+    return context.collations.unifyOperands(terms, bindTerms(terms));
   }
 
   private Expression bindTypeOf(Term.FunctionCall call) {
@@ -287,7 +270,7 @@ final class ExpressionBinder {
     // PostgreSQL gives the ELSE branch priority in choosing the result type.
     branches.addFirst(bindTerm(caseWhen.otherwise()));
     List<Expression> converted =
-        applyExplicitCollation(
+        context.collations.unifyOperands(
             ImmutableLists.concatenate(caseWhen.results(), List.of(caseWhen.otherwise())),
             new DomainArrays(context).convertLiterals("coalesce", branches));
     List<Expression> results = context.factory.unify("CASE", converted);
@@ -303,7 +286,9 @@ final class ExpressionBinder {
             converted);
   }
 
-  private Expression bindCast(Term operand, TypeName typeName) {
+  private Expression bindCast(Term.TypeCast cast) {
+    Term operand = cast.operand();
+    TypeName typeName = cast.type();
     if (TimestampRounding.isRounded(typeName)) {
       Expression time = bindTerm(new Term.TypeCast(operand, new TypeName(typeName.name())));
       return new CallBinder(scope, this)
@@ -317,6 +302,10 @@ final class ExpressionBinder {
     ColumnDescriptor declaration = types.resolveType(typeName);
     Expression converted = bindBaseCast(operand, declaration);
     Expression value = types.addChecksUnlessDeclared(converted, converted, declaration);
+    // PostgreSQL applies a COLLATE clause on the operand to the result of the cast.
+    if (!(operand instanceof Term.Collated) && !types.hasDomainOf(converted, declaration)) {
+      context.collations.declareResult(cast, context.collations.findDomainCollation(declaration));
+    }
     // A cast to the base type is omitted, but its result has no domain.
     return new DomainValues(context).withDomain(value, declaration);
   }

@@ -144,6 +144,7 @@ final class FromBinder {
                 .orElse(relation.names()));
     if (context.isSystemRelation(name)) {
       context.systemFields.addAll(source.namespace().fields());
+      context.collations.addSystemColumns(source.namespace().fields());
     }
     QualifiedName currentName = context.resolveName(name).orElseThrow();
     context.relationNames.put(source.namespace().fields(), currentName);

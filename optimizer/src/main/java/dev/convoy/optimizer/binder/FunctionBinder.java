@@ -20,6 +20,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
@@ -278,7 +279,7 @@ record FunctionBinder(BindingContext context) {
       throw createInvalidDefinition("function result type must be specified");
     }
     return findResultTable(create)
-        .map(FunctionBinder::listResults)
+        .map(this::listResults)
         .orElseGet(() -> List.of(resolveType(type)));
   }
 
@@ -292,7 +293,7 @@ record FunctionBinder(BindingContext context) {
         .flatMap(type -> context.findTable(new QualifiedName(type.schema(), type.name())));
   }
 
-  private static List<ColumnDescriptor> listResults(TableDescriptor table) {
+  private List<ColumnDescriptor> listResults(TableDescriptor table) {
     return table.columns().stream()
         .map(column -> removeModifiers(column.withDefault(null).withNullable(true)))
         .toList();
@@ -301,7 +302,7 @@ record FunctionBinder(BindingContext context) {
   /** Returns {@code function} with the current columns of the table whose rows it returns. */
   FunctionDescriptor refreshResults(FunctionDescriptor function) {
     return ResultTables.findTable(context, function)
-        .map(FunctionBinder::listResults)
+        .map(this::listResults)
         .map(function::withResults)
         .orElse(function);
   }
@@ -318,10 +319,11 @@ record FunctionBinder(BindingContext context) {
     return removeModifiers(new UserTypes(context).resolveType(name));
   }
 
-  private static ColumnDescriptor removeModifiers(ColumnDescriptor column) {
-    return column.domainId() == null
-        ? column.withType(TypeCoercion.removeModifiers(column.type()).withCollation(null))
-        : column;
+  private ColumnDescriptor removeModifiers(ColumnDescriptor column) {
+    SqlType type = TypeCoercion.removeModifiers(column.type());
+    return column.domainId() != null
+        ? column
+        : column.withType(context.collations.isLegacy() ? type.withCollation(null) : type);
   }
 
   /** Raises 42725 if {@code name} has no parameter types and is overloaded. */

@@ -186,7 +186,9 @@ record FunctionInliner(Scope scope) {
     }
     FunctionInvocation prepared =
         new FunctionInvocation(
-            function, call.arguments().stream().map(builder::prepareExpression).toList());
+            function,
+            call.arguments().stream().map(builder::prepareExpression).toList(),
+            call.input());
     Relation rows = bindTable(prepared);
     boolean needsJoin =
         !function.returnsSet()
@@ -312,7 +314,7 @@ record FunctionInliner(Scope scope) {
                 .context()
                 .coerce(
                     value,
-                    call.inheritCollation(result.type().inheritCollation(value.type())),
+                    call.getResultType(scope.context(), index, value.type()),
                     CoercionContext.ASSIGNMENT),
             value,
             result);

@@ -32,8 +32,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A resolved call of a user's function, with one argument for each parameter. */
-record FunctionInvocation(FunctionDescriptor function, List<Expression> arguments) {
+/**
+ * A resolved call of a user's function, with one argument for each parameter.
+ *
+ * @param input the collation of the arguments that the call writes; null if none is text
+ */
+record FunctionInvocation(
+    FunctionDescriptor function,
+    List<Expression> arguments,
+    Collations.@Nullable Derivation input) {
   /** Returns a call whose arguments are new columns. */
   static FunctionInvocation createWithColumns(BindingContext context, FunctionDescriptor function) {
     return new FunctionInvocation(
@@ -45,7 +52,8 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
                         .withDomain(
                             context.ids.createColumn(parameter.name(), parameter.type()),
                             parameter))
-            .toList());
+            .toList(),
+        null);
   }
 
   /** Returns the overloads that {@code call} may denote, in the order of the search path. */
@@ -150,6 +158,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
     context.recordUse(function);
     List<Integer> parameterIndexes = mapArguments(function, call);
     List<Expression> values = new ArrayList<>();
+    Collations.Derivation input = null;
     for (ColumnDescriptor parameter : function.parameters()) {
       int position = parameterIndexes.indexOf(values.size());
       Expression value =
@@ -157,6 +166,13 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
               ? arguments.get(position)
               : context.textNormalizer.bindOtherText(
                   () -> TargetTable.bindDefault(context, parameter));
+      if (position >= 0) {
+        input =
+            Collations.Derivation.merge(
+                input,
+                context.collations.deriveArgument(
+                    call.arguments().get(position), value, parameter));
+      }
       // As in PostgreSQL, reading an array literal checks its elements, even if the body ignores
       // it.
       if (parameter.domainId() != null
@@ -181,7 +197,7 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
                           .addChecksUnlessDeclared(context.coerce(value, type), value, parameter)),
                   parameter));
     }
-    return new FunctionInvocation(function, values);
+    return new FunctionInvocation(function, values, input);
   }
 
   private static CallTarget createTarget(
@@ -280,24 +296,42 @@ record FunctionInvocation(FunctionDescriptor function, List<Expression> argument
         : Constant.TRUE;
   }
 
-  /** Returns the values that the parameters have in the body. */
+  /**
+   * Returns the values that the parameters have in the body. In a quoted body, all have the
+   * collation of the call.
+   */
   List<Expression> listParameterValues(BindingContext context) {
-    if (!function.hasFixedCollation()) {
+    if (context.collations.isLegacy() && !function.hasFixedCollation()) {
       return arguments;
     }
     return Streams.zip(
             arguments.stream(),
             function.parameters().stream(),
             (argument, parameter) ->
-                context.coerce(
+                context.collations.withCollation(
                     argument,
-                    argument.type().withCollation(parameter.type().getScalarType().collation())))
+                    input == null || function.hasFixedCollation()
+                        ? parameter.type().getCollation()
+                        : input.collation()))
         .toList();
   }
 
-  /** A scalar result has the collation of the arguments, even if the body does not see it. */
-  SqlType inheritCollation(SqlType resultType) {
-    SqlType type = resultType;
+  /** Returns the collation of a scalar result, which does not depend on the body. */
+  Collations.Derivation deriveResult() {
+    return input != null
+        ? input
+        : new Collations.Derivation(function.results().getFirst().type().getCollation(), false);
+  }
+
+  /**
+   * Returns the type of the result column {@code index}, for which the body has {@code bodyType}.
+   */
+  SqlType getResultType(BindingContext context, int index, SqlType bodyType) {
+    SqlType type = function.results().get(index).type();
+    if (!context.collations.isLegacy()) {
+      return function.returnsRow() ? type : type.withCollation(deriveResult().collation());
+    }
+    type = type.inheritCollation(bodyType);
     if (function.hasFixedCollation() && !function.returnsRow()) {
       for (Expression argument : arguments) {
         type = type.inheritCollation(argument.type());

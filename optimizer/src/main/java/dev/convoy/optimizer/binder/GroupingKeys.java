@@ -202,7 +202,9 @@ final class GroupingKeys {
   @Nullable Column findKeyBySyntax(Term term) {
     Column key = keysByTerm.isEmpty() ? null : keysByTerm.get(term);
     if (key != null) {
-      context.textNormalizer.recordRepetition(Objects.requireNonNull(terms.get(key)), term);
+      Term original = Objects.requireNonNull(terms.get(key));
+      context.textNormalizer.recordRepetition(original, term);
+      context.collations.recordRepetition(original, term);
     }
     return key;
   }

@@ -29,6 +29,7 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.expression.Repeatability;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
@@ -82,15 +83,20 @@ public final class IndexBinder {
    * @param columns the column that stands for each column of {@code table}
    */
   private static Expression bindPredicate(
-      TableDescriptor table, String predicateSql, List<Column> columns) {
-    return bindPredicate(table, predicateSql, columns, EvaluationContext.DEFAULT);
+      TableDescriptor table, IndexDescriptor index, List<Column> columns) {
+    return bindPredicate(
+        table,
+        index.getDefaultCollation(),
+        requireNonNull(index.predicateSql()),
+        columns,
+        EvaluationContext.DEFAULT);
   }
 
   /** As above, for a stored {@code index}. Raises 42P17 if this release refuses its predicate. */
   public static Expression bindStoredPredicate(
       TableDescriptor table, IndexDescriptor index, List<Column> columns) {
     try {
-      return bindPredicate(table, requireNonNull(index.predicateSql()), columns);
+      return bindPredicate(table, index, columns);
     } catch (SqlException failure) {
       Cancellation.checkCancellation();
       if (failure.getState() == SqlState.OUT_OF_MEMORY) {
@@ -111,7 +117,7 @@ public final class IndexBinder {
   public static Expression bindMaintainedPredicate(
       TableDescriptor table, IndexDescriptor index, List<Column> columns) {
     try {
-      return bindPredicate(table, requireNonNull(index.predicateSql()), columns);
+      return bindPredicate(table, index, columns);
     } catch (SqlException failure) {
       if (!Objects.equals(index.predicateVersion(), IndexDescriptor.PREDICATE_VERSION)
           && INVALID_TEXT_STATE.matcher(failure.getState().getCode()).matches()) {
@@ -157,12 +163,13 @@ public final class IndexBinder {
 
   private static Expression bindPredicate(
       TableDescriptor table,
+      DefaultCollation defaultCollation,
       String predicateSql,
       List<Column> columns,
       EvaluationContext evaluation) {
     BindingContext context =
         new BindingContext(
-            new NoRelations(table),
+            new NoRelations(table, defaultCollation),
             evaluation,
             SqlFunctionProvider.NONE,
             Parameters.createValues(List.of()),
@@ -207,6 +214,7 @@ public final class IndexBinder {
     IndexDescriptor rebound =
         describeIndex(
                 table,
+                index.getDefaultCollation(),
                 index.storage().name(),
                 names.subList(0, keyCount),
                 names.subList(keyCount, names.size()),
@@ -269,6 +277,7 @@ public final class IndexBinder {
         table,
         describeIndex(
                 table,
+                context.catalog.getDefaultCollation(),
                 name,
                 keyNames,
                 create.includedNames(),
@@ -406,6 +415,7 @@ public final class IndexBinder {
    */
   static IndexDescriptor describeIndex(
       TableDescriptor table,
+      DefaultCollation defaultCollation,
       String name,
       List<String> keyNames,
       List<String> includedNames,
@@ -421,7 +431,7 @@ public final class IndexBinder {
         .subList(0, keyCount)
         .forEach(ordinal -> checkKeyType(table.columns().get(ordinal).type()));
     if (predicateSql != null) {
-      requireImmutable(table, predicateSql);
+      requireImmutable(table, defaultCollation, predicateSql);
     }
     TableDescriptor storage =
         new TableDescriptor(
@@ -443,7 +453,8 @@ public final class IndexBinder {
         false,
         predicateSql == null ? null : IndexDescriptor.PREDICATE_VERSION,
         null,
-        isConstraint);
+        isConstraint,
+        predicateSql == null || defaultCollation.isLegacy() ? null : defaultCollation);
   }
 
   private static int getOrdinal(TableDescriptor table, String columnName) {
@@ -476,14 +487,17 @@ public final class IndexBinder {
    * Raises 42P17 unless the predicate depends only on the row, and not on the time or the time
    * zone.
    */
-  static void requireImmutable(TableDescriptor table, String predicateSql) {
+  static void requireImmutable(
+      TableDescriptor table, DefaultCollation defaultCollation, String predicateSql) {
     IdAllocator ids = new IdAllocator();
     List<Column> columns =
         table.columns().stream()
             .map(column -> ids.createColumn(column.name(), column.type()))
             .toList();
-    Expression predicate = bindPredicate(table, predicateSql, columns);
-    if (!predicate.equals(bindPredicate(table, predicateSql, columns, OTHER_CONTEXT))
+    Expression predicate =
+        bindPredicate(table, defaultCollation, predicateSql, columns, EvaluationContext.DEFAULT);
+    if (!predicate.equals(
+            bindPredicate(table, defaultCollation, predicateSql, columns, OTHER_CONTEXT))
         || Expressions.containsMatch(predicate, IndexBinder::mayReadContext)) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION,
@@ -518,7 +532,13 @@ public final class IndexBinder {
   }
 
   /** The catalog of a predicate, in which only a subquery could name a relation. */
-  private record NoRelations(TableDescriptor table) implements Catalog {
+  private record NoRelations(TableDescriptor table, DefaultCollation defaultCollation)
+      implements Catalog {
+    @Override
+    public DefaultCollation getDefaultCollation() {
+      return defaultCollation;
+    }
+
     /** Finds the enums of the table's columns. */
     @Override
     public Optional<RelationDescriptor> findRelation(String schema, String name) {

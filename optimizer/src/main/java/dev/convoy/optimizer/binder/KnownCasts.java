@@ -17,6 +17,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.function.UnicodeFunctions;
 import java.util.List;
 import java.util.Set;
 
@@ -27,7 +28,15 @@ import java.util.Set;
  */
 final class KnownCasts {
   private static final Set<String> FUNCTION_NAMES =
-      Set.of("nullif", "concat", "extract", "length", "upper", "lower");
+      Set.of(
+          "nullif",
+          "concat",
+          "extract",
+          "length",
+          "upper",
+          "lower",
+          UnicodeFunctions.NAME_PREFIX + "upper",
+          UnicodeFunctions.NAME_PREFIX + "lower");
   private static final Set<String> ARITHMETIC_OPERATORS = Set.of("+", "-", "*", "/");
 
   private KnownCasts() {}

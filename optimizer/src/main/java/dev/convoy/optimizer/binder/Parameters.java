@@ -149,7 +149,7 @@ final class Parameters {
           && column.id() < 0
           && column.type().kind() == TypeKind.UNKNOWN
           && typedReferences.add(column)) {
-        setType(-column.id(), TypeCoercion.removeModifiers(type));
+        setType(-column.id(), TypeCoercion.removeModifiers(type).withCollation(null));
       }
       for (Expression operand : expression.getOperands()) {
         // A comparison with text needs no cast.

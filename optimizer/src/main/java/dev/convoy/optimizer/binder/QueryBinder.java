@@ -87,7 +87,7 @@ final class QueryBinder {
                 index ->
                     context.ids.createColumn(
                         "column" + (index + 1),
-                        ExpressionBinder.applyExplicitCollation(
+                        context.collations.unifyBranches(
                             values.rows().stream().map(terms -> terms.get(index)),
                             context.factory.getCommonType(
                                 "VALUES", rows.stream().map(row -> row.get(index)).toList()))))

@@ -118,7 +118,7 @@ final class RecursiveTable {
 
   /**
    * Gives the work table the collations of the recursive term, and returns whether that term must
-   * be bound again. A literal has C, also beside columns that have their source's default.
+   * be bound again. PostgreSQL refuses such a query.
    */
   private boolean tryAddCollations(Query.SetOperation operation, SelfReference self) {
     List<SqlType> commonTypes =

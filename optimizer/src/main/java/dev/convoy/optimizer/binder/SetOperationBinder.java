@@ -52,7 +52,7 @@ final class SetOperationBinder {
     return IntStream.range(0, columnCount)
         .mapToObj(
             index ->
-                ExpressionBinder.applyExplicitCollation(
+                context.collations.unifyBranches(
                     operation.operands().stream().flatMap(operand -> streamTerms(operand, index)),
                     context.factory.getCommonType(
                         operatorName,

@@ -108,6 +108,7 @@ final class UniqueIndexDraft {
     created.add(
         IndexBinder.describeIndex(
                 table,
+                context.catalog.getDefaultCollation(),
                 name,
                 keyNames,
                 unique.includedNames(),
@@ -120,8 +121,8 @@ final class UniqueIndexDraft {
             .withNonce(ThreadLocalRandom.current().nextLong()));
   }
 
-  private static String removeQualifiers(TableDescriptor table, String predicateSql) {
-    IndexBinder.requireImmutable(table, predicateSql);
+  private String removeQualifiers(TableDescriptor table, String predicateSql) {
+    IndexBinder.requireImmutable(table, context.catalog.getDefaultCollation(), predicateSql);
     return SqlParser.renameColumns(predicateSql, UnaryOperator.identity());
   }
 

@@ -9,6 +9,7 @@ import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.plan.catalog.TableConstraint;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -16,6 +17,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.types.Collation;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
@@ -70,6 +72,15 @@ record UserTypes(BindingContext context) {
 
   /** Returns a nullable column without a name or default. */
   ColumnDescriptor resolveType(TypeName name) {
+    ColumnDescriptor column = resolveBaseType(name);
+    return column.withType(context.catalog.getDefaultCollation().normalize(column.type()));
+  }
+
+  /**
+   * As {@link #resolveType}, but keeps a named collation that equals the default. A domain needs
+   * it, because a cast to the domain then replaces the collation of its operand.
+   */
+  ColumnDescriptor resolveBaseType(TypeName name) {
     RelationDescriptor.TypeOrFunction object =
         name.schema() == null && TypeResolver.isBuiltIn(name)
             ? null
@@ -92,17 +103,38 @@ record UserTypes(BindingContext context) {
         object == null
             ? new ColumnDescriptor("", TypeResolver.resolveType(name), true, null)
             : describeType(object, name.isArray());
-    return name.collation() == null
-        ? column
-        : column.withType(applyCollation(column.type(), name.collation()));
+    SqlType type = column.type();
+    if (name.collation() != null) {
+      requireCollatable(type);
+      type = type.withCollation(Collation.resolveName(name.collation()));
+    } else if (object == null) {
+      type = type.withCollation(type.getTypeCollation());
+    }
+    return column.withType(
+        context.collations.isLegacy() ? DefaultCollation.LEGACY_C.normalize(type) : type);
   }
 
-  static SqlType applyCollation(SqlType type, String collationName) {
+  static void requireCollatable(SqlType type) {
     if (!type.isCollatable()) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type);
     }
-    return type.withCollation(Collation.resolveName(collationName));
+  }
+
+  /**
+   * Returns the table of the checks of {@code domain}. VALUE has the collation of the base type.
+   */
+  TableDescriptor createValueTable(DomainDescriptor domain) {
+    if (context.collations.isLegacy()) {
+      return domain.createValueTable();
+    }
+    ColumnDescriptor value = domain.value();
+    DomainDescriptor base = DomainDescriptor.findDomain(context.catalog, value).orElse(null);
+    Collation collation =
+        base != null ? base.value().type().getCollation() : value.type().getTypeCollation();
+    SqlType type =
+        context.catalog.getDefaultCollation().normalize(value.type().withCollation(collation));
+    return domain.withRules(value.withType(type), domain.checks()).createValueTable();
   }
 
   static ColumnDescriptor describeType(RelationDescriptor object, boolean isArray) {
@@ -181,11 +213,12 @@ record UserTypes(BindingContext context) {
    */
   Expression addChecksUnlessDeclared(
       Expression value, Expression source, ColumnDescriptor declaration) {
-    ColumnDescriptor sourceDeclaration = context.domainValues.get(source);
-    return sourceDeclaration != null
-            && Objects.equals(sourceDeclaration.domainId(), declaration.domainId())
-        ? value
-        : addChecks(value, declaration);
+    return hasDomainOf(source, declaration) ? value : addChecks(value, declaration);
+  }
+
+  boolean hasDomainOf(Expression value, ColumnDescriptor declaration) {
+    ColumnDescriptor own = context.domainValues.get(value);
+    return own != null && Objects.equals(own.domainId(), declaration.domainId());
   }
 
   /**
@@ -222,7 +255,7 @@ record UserTypes(BindingContext context) {
               Constant.TRUE,
               "domain " + name + " does not allow null values");
     }
-    RowExpressions expressions = new RowExpressions(context, domain.createValueTable());
+    RowExpressions expressions = new RowExpressions(context, createValueTable(domain));
     for (TableConstraint.Check check : domain.checks()) {
       if (context.skippedDomainChecks.contains(check)) {
         continue;
@@ -232,7 +265,8 @@ record UserTypes(BindingContext context) {
               expressions.bindViolation(check),
               Map.of(
                   expressions.row().getFirst(),
-                  context.coerce(value, domain.value().type(), CoercionContext.ASSIGNMENT)));
+                  context.coerce(
+                      value, expressions.row().getFirst().type(), CoercionContext.ASSIGNMENT)));
       checked =
           addCheck(
               checked,

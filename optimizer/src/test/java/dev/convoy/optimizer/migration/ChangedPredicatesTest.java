@@ -69,6 +69,16 @@ final class ChangedPredicatesTest {
             List.of(),
             List.of());
     return new IndexDescriptor(
-        1, storage, List.of(), 0, predicateSql, List.of(), true, predicateVersion, null, null);
+        1,
+        storage,
+        List.of(),
+        0,
+        predicateSql,
+        List.of(),
+        true,
+        predicateVersion,
+        null,
+        null,
+        null);
   }
 }

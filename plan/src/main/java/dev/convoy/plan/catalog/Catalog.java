@@ -1,5 +1,6 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.ObjectKind;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,10 @@ public interface Catalog {
   /** Returns whether the relation was created in one of the formats 1 to 3. */
   default boolean isConverted(long relationId) {
     return false;
+  }
+
+  default DefaultCollation getDefaultCollation() {
+    return DefaultCollation.C;
   }
 
   List<TableDescriptor> getTables();

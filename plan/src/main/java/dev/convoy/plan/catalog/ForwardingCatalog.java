@@ -1,5 +1,6 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.DefaultCollation;
 import java.util.List;
 import java.util.Optional;
 
@@ -85,5 +86,10 @@ public interface ForwardingCatalog extends Catalog {
   @Override
   default List<Long> listReferencingIds(long relationId) {
     return catalog().listReferencingIds(relationId);
+  }
+
+  @Override
+  default DefaultCollation getDefaultCollation() {
+    return catalog().getDefaultCollation();
   }
 }

@@ -1,9 +1,11 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.Tag;
 import dev.convoy.types.function.StringFunctions;
 import dev.convoy.types.io.Appended;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param nonce a random number of CREATE INDEX that distinguishes the index from an earlier one of
  *     its name. Unlike the index id, it survives TRUNCATE and a rewrite of the table.
  * @param isConstraint whether a UNIQUE constraint owns the index; null unless it is unique
+ * @param defaultCollation that of the cluster, with which the predicate is bound; null without a
+ *     predicate, and for {@link DefaultCollation#LEGACY_C}
  */
 @Tag("IndexDescriptor")
 public record IndexDescriptor(
@@ -37,7 +41,8 @@ public record IndexDescriptor(
     boolean isReady,
     @Appended @Nullable Integer predicateVersion,
     @Appended @Nullable Long nonce,
-    @Appended @Nullable Boolean isConstraint) {
+    @Appended @Nullable Boolean isConstraint,
+    @Appended @Nullable DefaultCollation defaultCollation) {
   /** The schema of all storage tables. */
   public static final String STORAGE_SCHEMA = "convoy_index";
 
@@ -61,6 +66,7 @@ public record IndexDescriptor(
         spreadKeys,
         isReady,
         predicateSql == null ? null : PREDICATE_VERSION,
+        null,
         null,
         null);
   }
@@ -117,7 +123,12 @@ public record IndexDescriptor(
         isReady,
         predicateVersion,
         nonce,
-        isConstraint);
+        isConstraint,
+        defaultCollation);
+  }
+
+  public DefaultCollation getDefaultCollation() {
+    return Objects.requireNonNullElse(defaultCollation, DefaultCollation.LEGACY_C);
   }
 
   public long getIndexId() {
@@ -152,7 +163,8 @@ public record IndexDescriptor(
         isReady,
         predicateVersion,
         nonce,
-        isConstraint);
+        isConstraint,
+        defaultCollation);
   }
 
   public IndexDescriptor withName(String name) {
@@ -170,7 +182,8 @@ public record IndexDescriptor(
         isReady,
         predicateVersion,
         nonce,
-        isConstraint);
+        isConstraint,
+        defaultCollation);
   }
 
   public IndexDescriptor withNonce(@Nullable Long newNonce) {
@@ -184,7 +197,8 @@ public record IndexDescriptor(
         isReady,
         predicateVersion,
         newNonce,
-        isConstraint);
+        isConstraint,
+        defaultCollation);
   }
 
   public IndexDescriptor withReadiness(boolean isReadyNow) {
@@ -198,7 +212,8 @@ public record IndexDescriptor(
         isReadyNow,
         predicateVersion,
         nonce,
-        isConstraint);
+        isConstraint,
+        defaultCollation);
   }
 
   public IndexDescriptor withTableOrdinals(List<Integer> ordinals) {
@@ -212,6 +227,7 @@ public record IndexDescriptor(
         isReady,
         predicateVersion,
         nonce,
-        isConstraint);
+        isConstraint,
+        defaultCollation);
   }
 }

@@ -10,53 +10,62 @@ import dev.convoy.types.function.UnicodeFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Builds the calls that have an argument with the collation C.utf8. Their results inherit it. */
+/** Selects the functions that use Unicode's cases and classes. */
 public record CollatedCalls(ExpressionFactory factory) {
   private static final Pattern REGEX_FUNCTION = Pattern.compile("!?~\\*?|regexp_\\w+|substring");
 
-  public static boolean hasCollation(List<Expression> arguments) {
+  /** Returns the collation of a call on {@code arguments}. */
+  public static @Nullable Collation mergeCollations(List<Expression> arguments) {
+    Collation merged = null;
     for (Expression argument : arguments) {
-      if (argument.type().getScalarType().collation() != null) {
-        return true;
-      }
+      merged = Collation.merge(merged, argument.type().getCollation());
     }
-    return false;
+    return merged;
+  }
+
+  /** A call that cannot take text is left to raise its error under its own name. */
+  boolean needsUnicode(List<Expression> arguments) {
+    return factory.getDefaultCollation().isUnicode(mergeCollations(arguments))
+        && !arguments.isEmpty()
+        && isText(arguments.getFirst());
+  }
+
+  private static boolean isText(Expression value) {
+    return TypeCoercion.canCoerce(value.type(), SqlType.TEXT, CoercionContext.IMPLICIT);
   }
 
   Expression createCall(String name, List<Expression> arguments) {
-    Expression result =
-        switch (name) {
-          case "lower", "upper", "initcap" -> createUnicodeCall(name, arguments);
-          case "~~*", "!~~*" ->
-              factory.createPlainCall(
-                  name.replace("*", ""),
-                  // The pattern is text, so a char loses its padding.
-                  List.of(
-                      foldCase(arguments.getFirst()),
-                      createUnicodeCall("lower", List.of(arguments.getLast()))));
-          case "ilike_any", "ilike_all" ->
-              factory.createPlainCall(
-                  name.substring(1),
-                  List.of(
-                      foldCase(arguments.getFirst()),
-                      foldCase(
-                          factory.coerce(
-                              arguments.getLast(),
-                              SqlType.createArray(SqlType.TEXT),
-                              CoercionContext.IMPLICIT))));
-          default -> factory.createPlainCall(name, markPattern(name, arguments));
-        };
-    return factory.coerce(
-        result, result.type().withCollation(Collation.C_UTF8), CoercionContext.IMPLICIT);
+    return switch (name) {
+      case "lower", "upper", "initcap" -> createUnicodeCall(name, arguments);
+      case "~~*", "!~~*" ->
+          factory.createPlainCall(
+              name.replace("*", ""),
+              // The pattern is text, so a char loses its padding.
+              List.of(
+                  foldCase(arguments.getFirst()),
+                  createUnicodeCall("lower", List.of(arguments.getLast()))));
+      case "ilike_any", "ilike_all" ->
+          factory.createPlainCall(
+              name.substring(1),
+              List.of(
+                  foldCase(arguments.getFirst()),
+                  foldCase(
+                      factory.coerce(
+                          arguments.getLast(),
+                          SqlType.createArray(SqlType.TEXT),
+                          CoercionContext.IMPLICIT))));
+      default -> factory.createPlainCall(name, markPattern(name, arguments));
+    };
   }
 
   /** Makes the regular expression among {@code arguments} use Unicode's cases and classes. */
   public List<Expression> markPattern(String name, List<Expression> arguments) {
-    if (!hasCollation(arguments)
+    if (!needsUnicode(arguments)
         || arguments.size() < 2
         || !REGEX_FUNCTION.matcher(name).matches()
-        || !TypeCoercion.canCoerce(arguments.get(1).type(), SqlType.TEXT, CoercionContext.IMPLICIT)
+        || !isText(arguments.get(1))
         || (name.equals("substring") && arguments.size() > 2)) {
       return arguments;
     }

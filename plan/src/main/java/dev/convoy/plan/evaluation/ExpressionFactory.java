@@ -11,6 +11,8 @@ import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.Collation;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -46,18 +48,22 @@ public final class ExpressionFactory {
   private final ObjectNames objectNames;
   private final ObjectNameCasts nameCasts;
   private final BiConsumer<Constant, Constant> literalListener;
+  private final DefaultCollation defaultCollation;
   private boolean hasMergedNamesAsText;
 
+  /** For rewrites of bound expressions, whose functions the binder has selected by collation. */
   public ExpressionFactory(EvaluationContext context) {
-    this(context, ObjectNames.NONE, (_, _) -> {});
+    this(context, DefaultCollation.C, ObjectNames.NONE, (_, _) -> {});
   }
 
   /** {@code literalListener} receives each untyped literal that gets a type, and its value. */
   public ExpressionFactory(
       EvaluationContext context,
+      DefaultCollation defaultCollation,
       ObjectNames objectNames,
       BiConsumer<Constant, Constant> literalListener) {
     this.context = context;
+    this.defaultCollation = defaultCollation;
     this.objectNames = objectNames;
     this.nameCasts = new ObjectNameCasts(this, objectNames);
     this.literalListener = literalListener;
@@ -65,9 +71,19 @@ public final class ExpressionFactory {
 
   /** Calls a function or operator. Raises 42883 or 42725. */
   public Expression createCall(String name, List<Expression> arguments) {
-    return CollatedCalls.hasCollation(arguments)
-        ? new CollatedCalls(this).createCall(name, arguments)
-        : createPlainCall(name, arguments);
+    CollatedCalls collatedCalls = new CollatedCalls(this);
+    Expression result =
+        collatedCalls.needsUnicode(arguments)
+            ? collatedCalls.createCall(name, arguments)
+            : createPlainCall(name, arguments);
+    Collation collation = CollatedCalls.mergeCollations(arguments);
+    return collation == null
+        ? result
+        : convert(result, result.type().withCollation(collation), false);
+  }
+
+  DefaultCollation getDefaultCollation() {
+    return defaultCollation;
   }
 
   Expression createPlainCall(String name, List<Expression> arguments) {

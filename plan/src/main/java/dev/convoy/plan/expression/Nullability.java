@@ -1,6 +1,7 @@
 package dev.convoy.plan.expression;
 
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.UnicodeFunctions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -9,7 +10,18 @@ import java.util.stream.IntStream;
 public final class Nullability {
   /** Strict functions that return NULL only for a NULL argument. */
   private static final Set<String> TOTAL_FUNCTIONS =
-      Set.of("+", "-", "*", "/", "%", "abs", "lower", "upper", "length");
+      Set.of(
+          "+",
+          "-",
+          "*",
+          "/",
+          "%",
+          "abs",
+          "lower",
+          "upper",
+          "length",
+          UnicodeFunctions.NAME_PREFIX + "lower",
+          UnicodeFunctions.NAME_PREFIX + "upper");
 
   private Nullability() {}
 

@@ -128,6 +128,6 @@ record ControlStatementRunner(
   }
 
   private String getShownValue(Setting setting) {
-    return transactions.getSettings().getShownValue(setting, transactions::readClusterVersion);
+    return transactions.getSettings().getShownValue(setting, transactions::readLatestSnapshot);
   }
 }

@@ -12,12 +12,12 @@ import dev.convoy.server.statement.GrantScopes;
 import dev.convoy.server.statement.SessionSequences;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A session's transaction, its savepoints, and the settings, which are transactional too. */
@@ -181,9 +181,9 @@ final class TransactionState {
   }
 
   /** Returns the latest logged version. Does not take the transaction's snapshot. */
-  ClusterVersion readClusterVersion() {
+  String readLatestSnapshot(Function<Snapshot, String> reader) {
     try (Snapshot latest = cluster.acquireSnapshot()) {
-      return latest.getClusterVersion();
+      return reader.apply(latest);
     }
   }
 

@@ -91,6 +91,7 @@ public enum Setting {
   SERVER_VERSION_NUM("server_version_num", "150000", null),
   SERVER_ENCODING("server_encoding", "UTF8", null),
   LC_COLLATE("lc_collate", "C", null),
+  /** Its value comes from {@link Settings#getShownValue}. */
   LC_CTYPE("lc_ctype", "C", null),
   INTEGER_DATETIMES("integer_datetimes", "on", null),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),

@@ -2,10 +2,10 @@ package dev.convoy.server.settings;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.io.ClusterVersion;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** An immutable assignment of a value to every parameter, and the limits of a session. */
@@ -160,11 +160,17 @@ public final class Settings {
     return values[setting.ordinal()];
   }
 
-  /** Calls {@code clusterVersion} only for {@link Setting#CLUSTER_VERSION}. */
-  public String getShownValue(Setting setting, Supplier<ClusterVersion> clusterVersion) {
-    return setting == Setting.CLUSTER_VERSION
-        ? Integer.toString(clusterVersion.get().number())
-        : getValue(setting);
+  /** Calls {@code clusterValues} only for a setting whose value is that of the cluster. */
+  public String getShownValue(
+      Setting setting, Function<Function<Snapshot, String>, String> clusterValues) {
+    return switch (setting) {
+      case CLUSTER_VERSION ->
+          clusterValues.apply(snapshot -> Integer.toString(snapshot.getClusterVersion().number()));
+      case LC_CTYPE ->
+          clusterValues.apply(
+              snapshot -> snapshot.getCatalog().getDefaultCollation().getCollation().getSqlName());
+      default -> getValue(setting);
+    };
   }
 
   public boolean isEnabled(Setting setting) {

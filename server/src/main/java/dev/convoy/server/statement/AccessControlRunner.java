@@ -20,6 +20,9 @@ public record AccessControlRunner(StatementContext context, GrantScopes grantSco
     return switch (statement) {
       case Statement.CreateRole create -> runCommand("CREATE ROLE", () -> roles.createRole(create));
       case Statement.AlterRole alter -> runCommand("ALTER ROLE", () -> roles.alterRole(alter));
+      case Statement.AlterRoleSetting alter when DefaultCollationWriter.isChange(alter) ->
+          runCommand(
+              alter.commandTag(), () -> new DefaultCollationWriter(context).alterDefault(alter));
       case Statement.AlterRoleSetting alter ->
           runCommand(alter.commandTag(), () -> roles.alterSetting(alter));
       case Statement.DropRole drop -> runCommand("DROP ROLE", () -> roles.dropRoles(drop));

@@ -20,6 +20,7 @@ import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
@@ -80,7 +81,7 @@ public final class PreparedWrite {
               write.query().plan(),
               node -> {
                 if (node.type().hasObjectNames()
-                    || node.type().getScalarType().equals(SqlType.NAME)) {
+                    || node.type().getScalarType().kind() == TypeKind.NAME) {
                   isReusable.set(false);
                 }
                 return isArgument(node)

@@ -2,6 +2,7 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.DefaultCollations;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -76,6 +77,11 @@ final class SchemaPreconditions {
 
   /** For putting an object into {@code schema}. */
   void requireSchema(String schema) {
+    CatalogContents contents = context.snapshot().getContents();
+    // The default collation can change only while nothing depends on it.
+    if (DefaultCollations.findDependent(contents).isEmpty()) {
+      context.transaction().addPrecondition(DefaultCollations.createPrecondition(contents));
+    }
     catalog
         .findRelation(ObjectKind.NO_SCHEMA, schema)
         .map(SchemaChange.RequireName::of)

@@ -95,10 +95,16 @@ final class CopiedNames {
     return oids;
   }
 
-  /** Returns whether {@code oids} has a role whose reverted rename no version would show. */
-  boolean hasUnversionedRole(Collection<Long> oids) {
-    return !canReadRoleVersions
-        && readLatestVersions(oids).stream().anyMatch(object -> object.version() == null);
+  /** Raises 0A000 if {@code oids} has a role whose reverted rename no version would show. */
+  void requireRoleVersions(PublishedTable table, Collection<Long> oids) {
+    if (!canReadRoleVersions
+        && !oids.isEmpty()
+        && readLatestVersions(oids).stream().anyMatch(object -> object.version() == null)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "table %s has a regrole or aclitem value, whose name can be checked only in pg_authid; grant pg_read_all_data to the subscription's user on the source, and run ALTER SUBSCRIPTION ... ENABLE"
+              .formatted(table.getLabel()));
+    }
   }
 
   static List<Long> readReferences(

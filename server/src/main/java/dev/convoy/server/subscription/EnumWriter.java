@@ -48,7 +48,7 @@ final class EnumWriter {
     this.subscription = subscription;
   }
 
-  /** {@code tables} are all published tables in the snapshot of a copy. */
+  /** {@code tables} are all published tables in the snapshot of a copy or a refresh. */
   void setSnapshotTables(Collection<PublishedTable> tables) {
     snapshotDefinitions = listDefinitions(tables);
   }
@@ -130,7 +130,11 @@ final class EnumWriter {
       return createEnum(definition, definition.name());
     }
     long typeId = existing.relationId();
-    if (getLabels(typeId).equals(definition.labels())
+    boolean storesOtherEnum =
+        snapshotDefinitions != null
+            && usages.stream()
+                .anyMatch(usage -> usage.typeId() == typeId && mayBePublished(usage.source()));
+    if ((getLabels(typeId).equals(definition.labels()) && !storesOtherEnum)
         || usages.stream().noneMatch(usage -> usage.typeId() == typeId)) {
       return typeId;
     }

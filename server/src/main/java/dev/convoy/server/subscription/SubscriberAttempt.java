@@ -5,6 +5,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.schema.CatalogMap;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.SubscribedTable;
 import dev.convoy.cluster.schema.Subscription;
@@ -58,6 +59,7 @@ record SubscriberAttempt(
     try (var _ = new CommitAcknowledger(subscription.source())) {
       checkSourceHistory();
       progress.setCheckedConnection(connection);
+      correctCollations();
       if (subscription.needsCopy(session.readCatalog())) {
         copyTables(Duration.ZERO);
       }
@@ -87,6 +89,23 @@ record SubscriberAttempt(
         }
       }
     }
+  }
+
+  private void correctCollations() {
+    TableDefinitions definitions = createDefinitions();
+    subscription
+        .listTables(session.readCatalog())
+        .forEach(
+            (relationId, table) -> {
+              if (definitions.correctCollations(relationId, table.source())) {
+                // Lets the commit rewrite a subscribed table without a new position.
+                session.changeCatalog(
+                    transaction ->
+                        transaction.requireUnchangedEntry(
+                            CatalogMap.SUBSCRIBED_TABLES, relationId));
+                session.commit();
+              }
+            });
   }
 
   /** Returns false if a transaction of the source outlasts {@code timeout}. */
@@ -309,7 +328,7 @@ record SubscriberAttempt(
   }
 
   private TableDefinitions createDefinitions() {
-    return new TableDefinitions(session, subscription, DefaultCollation.readFrom(connection));
+    return new TableDefinitions(session, subscription, SourceLocale.readFrom(connection));
   }
 
   private ReplicationSlot getSlot() {

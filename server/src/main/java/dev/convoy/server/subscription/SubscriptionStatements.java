@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.DefaultCollations;
 import dev.convoy.cluster.schema.PublishedTable;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.SubscribedTable;
@@ -12,6 +13,8 @@ import dev.convoy.cluster.schema.SubscriptionPosition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.SubscriptionStatement;
 import dev.convoy.server.activity.SubscriptionMonitor;
+import dev.convoy.types.Collation;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashSet;
@@ -94,7 +97,7 @@ public record SubscriptionStatements(
 
   private void createSubscription(SubscriptionStatement statement, CatalogContents contents) {
     String name = statement.name();
-    statement.checkOptions("byte_order_text", "enabled", "slot_name", "text_columns");
+    statement.checkOptions("byte_order_text", "enabled", "slot_name", "text_columns", "utf8_text");
     if (contents.find(CatalogMap.SUBSCRIPTIONS, name).isPresent()) {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "subscription \"" + name + "\" already exists");
@@ -119,13 +122,20 @@ public record SubscriptionStatements(
             listTextColumns(statement, List.of()));
     try (SourceConnection connection = SourceConnection.open(source, false)) {
       SourceConnection.open(source, true).close();
-      DefaultCollation collation = DefaultCollation.readFrom(connection);
+      SourceLocale collation = SourceLocale.readFrom(connection);
       if (!collation.isSupported() && !acceptsByteOrder) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "the source database has %s, whose order is not supported; to compare and sort its text by its bytes in UTF-8, add WITH (byte_order_text = true)"
                 .formatted(collation.describeUnsupportedSetting()));
       }
+      if (collation.hasOnlyAsciiLetters()
+          && !statement.findOption("utf8_text").map(Option::getBoolean).orElse(false)) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the source database has the encoding SQL_ASCII, in which PostgreSQL counts bytes as characters; to read its text as UTF-8, add WITH (utf8_text = true)");
+      }
+      adoptDefaultCollation(collation.getDefaultCollation());
       source = source.withConnection(source.connection(), connection.readDatabaseId());
       ReplicationSlot slot = new ReplicationSlot(connection, source);
       if (slot.isPresent()) {
@@ -141,6 +151,22 @@ public record SubscriptionStatements(
                   CatalogMap.SUBSCRIPTION_POSITIONS, name, SubscriptionPosition.INITIAL));
       refreshTables(new Subscription(name, source, 0, isEnabled, null), connection, true);
       slot.createSlot(() -> commitSubscription(name, slot.source(), isEnabled));
+    }
+  }
+
+  /** In a cluster that must keep another default, each column gets a COLLATE clause instead. */
+  private void adoptDefaultCollation(DefaultCollation required) {
+    CatalogContents contents = session.readCatalog();
+    Collation current = DefaultCollations.getDefault(contents).getCollation();
+    if (current == required.getCollation()) {
+      return;
+    }
+    if (DefaultCollations.findDependent(contents).isEmpty()) {
+      session.executeSql(required.formatAlteration());
+    } else {
+      notices.accept(
+          "the cluster is not empty and keeps the default collation \"%s\", which literals and text from json, jsonb and enums have; the text columns get \"%s\""
+              .formatted(current.getSqlName(), required.getSqlName()));
     }
   }
 
@@ -256,7 +282,7 @@ public record SubscriptionStatements(
       Subscription subscription, SourceConnection connection, boolean copiesAll) {
     SourceCatalog catalog = new SourceCatalog(connection, subscription.source().publicationNames());
     TableDefinitions definitions =
-        new TableDefinitions(session, subscription, DefaultCollation.readFrom(connection));
+        new TableDefinitions(session, subscription, SourceLocale.readFrom(connection));
     Map<Long, PublishedTable> publishedTables = catalog.readCurrentTables();
     Map<Long, PublishedTable> unmatched = new TreeMap<>(publishedTables);
     CatalogContents contents = session.readCatalog();
@@ -305,11 +331,8 @@ public record SubscriptionStatements(
                                 .orElse("")));
               });
         });
-    definitions
-        .enums()
-        .releaseReusedNames(
-            unmatched.values().stream().filter(definitions::needsTemporaryName).toList(),
-            publishedTables.values());
+    definitions.enums().setSnapshotTables(publishedTables.values());
+    definitions.enums().releaseReusedNames(unmatched.values(), publishedTables.values());
     for (PublishedTable published : unmatched.values()) {
       if (published.heaps().isEmpty() && !published.isPublishedViaRoot()) {
         tryAddTable(definitions, catalog, published);

@@ -104,23 +104,16 @@ record TableCopier(
         new ConcurrentLinkedQueue<>(ranges.subList(namesEndIndex, ranges.size())), loader);
   }
 
-  /**
-   * Adds the hash of the text to {@code hashesByRange} if that text has names of objects. Text that
-   * needs a second read in any case is verified here instead, while the heap's lock blocks
-   * TRUNCATE.
-   */
+  /** Adds the hash of the text to {@code hashesByRange} if that text has names of objects. */
   private void loadRange(SourceConnection connection, Range range, Map<Range, Long> hashesByRange)
       throws SQLException, IOException {
     List<Long> oids = names.addReferences(connection, range.table(), range.formatQuery());
+    names.requireRoleVersions(range.table(), oids);
     InputStream input = openCopy(connection, range.formatQuery());
     if (CopiedNames.isPrintedBy(range.table())) {
       RowHashingInputStream hashingInput = new RowHashingInputStream(input);
       progress.finishRange(range.loader().loadRows(hashingInput));
-      if (names.hasUnversionedRole(oids)) {
-        verifyRange(connection, range, hashingInput.getHashSum());
-      } else {
-        hashesByRange.put(range, hashingInput.getHashSum());
-      }
+      hashesByRange.put(range, hashingInput.getHashSum());
     } else {
       progress.finishRange(range.loader().loadRows(input));
     }

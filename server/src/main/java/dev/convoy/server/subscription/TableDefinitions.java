@@ -5,12 +5,18 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Utf8;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.DefaultCollations;
 import dev.convoy.cluster.schema.PublishedTable;
+import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.Subscription;
+import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.plan.catalog.RelationDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.Collation;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.ObjectKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -37,18 +43,16 @@ import java.util.stream.IntStream;
 record TableDefinitions(
     SubscriberSession session,
     Subscription subscription,
-    DefaultCollation defaultCollation,
+    SourceLocale sourceLocale,
     EnumWriter enums) {
   static final String TEMPORARY_PREFIX = "convoy_renamed_";
-
-  private static final String UNICODE_COLLATION = " COLLATE \"C.utf8\"";
 
   /** Leaves room for a suffix within the 63 bytes of a name. */
   private static final int MAX_PREFIX_BYTES = 52;
 
   TableDefinitions(
-      SubscriberSession session, Subscription subscription, DefaultCollation defaultCollation) {
-    this(session, subscription, defaultCollation, new EnumWriter(session, subscription));
+      SubscriberSession session, Subscription subscription, SourceLocale sourceLocale) {
+    this(session, subscription, sourceLocale, new EnumWriter(session, subscription));
   }
 
   /** Returns {@code name} with the first numeric suffix that {@code isUsed} rejects. */
@@ -227,21 +231,68 @@ record TableDefinitions(
   private boolean canStore(
       TableDescriptor table, PublishedTable published, PublishedTable.Attribute attribute) {
     return findType(table, attribute)
-        .filter(
-            type -> type.equals(SqlType.TEXT) || isAtLeast(type, chooseType(published, attribute)))
+        .filter(type -> isText(type) || isAtLeast(type, chooseType(published, attribute)))
         .filter(type -> hasCollation(type, attribute) || isTextColumn(published, attribute))
         .isPresent();
   }
 
   private boolean hasCollation(SqlType type, PublishedTable.Attribute attribute) {
-    return (type.getScalarType().collation() != null) == hasUnicodeCollation(attribute)
+    return isUnicode(type) == hasUnicodeCollation(attribute)
         || session.findType(attribute.typeName()).filter(SqlType::isCollatable).isEmpty();
+  }
+
+  private static boolean isText(SqlType type) {
+    return type.kind() == TypeKind.TEXT;
+  }
+
+  private boolean isUnicode(SqlType type) {
+    return DefaultCollations.getDefault(session.readCatalog()).isUnicode(type.getCollation());
+  }
+
+  /**
+   * Gives C.utf8 to each column that has only ASCII letters although it has others on the source.
+   * Releases before 0.4.0 created such columns for a locale such as en_US. Returns whether there
+   * was one.
+   */
+  boolean correctCollations(long relationId, PublishedTable published) {
+    CatalogContents contents = session.readCatalog();
+    DefaultCollation defaultCollation = DefaultCollations.getDefault(contents);
+    List<String> unicodeNames =
+        published.attributes().stream()
+            .filter(this::hasUnicodeCollation)
+            .map(PublishedTable.Attribute::name)
+            .toList();
+    List<ColumnDescriptor> columns =
+        SubscriberSession.getTable(contents, relationId).columns().stream()
+            .filter(column -> unicodeNames.contains(column.name()) && column.type().isCollatable())
+            .filter(column -> !defaultCollation.isUnicode(column.type().getCollation()))
+            .toList();
+    for (ColumnDescriptor column : columns) {
+      String typeName =
+          ObjectReferences.formatDeclaredType(new SchemaCatalog(contents, Map.of()), column);
+      try {
+        executeAlteration(
+            relationId,
+            "ALTER COLUMN %s TYPE %s COLLATE \"C.utf8\""
+                .formatted(SourceConnection.quoteName(column.name()), typeName));
+      } catch (SqlException failure) {
+        if (StoredViews.isTransient(failure)) {
+          throw failure;
+        }
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "column %s.%s needs COLLATE \"C.utf8\" to map the case of its letters as the source does (%s); drop the views and policies that use it, run ALTER SUBSCRIPTION ... ENABLE, and create them again"
+                .formatted(published.getLabel(), column.name(), failure.getMessage()),
+            failure);
+      }
+    }
+    return !columns.isEmpty();
   }
 
   private boolean hasUnicodeCollation(PublishedTable.Attribute attribute) {
     return "default".equals(attribute.collation())
-        ? defaultCollation.isUnicode()
-        : TypeMapping.isUnicodeCollation(attribute.collation());
+        ? sourceLocale.isUnicode()
+        : TypeMapping.hasUnicodeLetters(attribute.collation());
   }
 
   private boolean isTextColumn(PublishedTable published, PublishedTable.Attribute attribute) {
@@ -263,7 +314,8 @@ record TableDefinitions(
   }
 
   private boolean isAtLeast(SqlType type, String requiredTypeName) {
-    SqlType required = session.findType(requiredTypeName).orElseThrow();
+    SqlType required =
+        session.findType(requiredTypeName).orElseThrow().withCollation(type.getCollation());
     return type.equals(required) || TypeCoercion.isWidening(required, type);
   }
 
@@ -358,7 +410,7 @@ record TableDefinitions(
   }
 
   boolean isStoredAsText(long relationId, PublishedTable.Attribute attribute) {
-    return findType(getTable(relationId), attribute).equals(Optional.of(SqlType.TEXT));
+    return findType(getTable(relationId), attribute).filter(TableDefinitions::isText).isPresent();
   }
 
   /** Returns whether the column is of a local enum with a label that the source's enum lacks. */
@@ -468,7 +520,8 @@ record TableDefinitions(
                             _ ->
                                 isTextColumn(published, attribute)
                                     || TypeMapping.isTextEquivalent(attribute.typeName())))
-            .filter(name -> isType(type, name) || isType(type, name + UNICODE_COLLATION))
+            .flatMap(session::findType)
+            .filter(chosen -> chosen.withCollation(type.getCollation()).equals(type))
             .isPresent();
   }
 
@@ -514,11 +567,10 @@ record TableDefinitions(
           + (attribute.typeName().endsWith("[]") ? "[]" : "");
     }
     Optional<String> storedType = findStoredType(attribute);
-    if (storedType.isPresent() && hasUnicodeCollation(attribute)) {
-      return storedType.get() + UNICODE_COLLATION;
-    }
-    if (storedType.isPresent() && TypeMapping.isSupportedCollation(attribute.collation())) {
-      return storedType.get();
+    if (storedType.isPresent()
+        && (TypeMapping.isSupportedCollation(attribute.collation())
+            || TypeMapping.isUnicodeCollation(attribute.collation()))) {
+      return addCollation(storedType.get(), attribute);
     }
     String label = published.getLabel() + "." + attribute.name();
     if (!TypeMapping.isTextEquivalent(attribute.typeName())
@@ -532,6 +584,18 @@ record TableDefinitions(
                       ? "COLLATE " + attribute.collation()
                       : "the type " + attribute.typeName()));
     }
-    return storedType.orElse("text");
+    return addCollation(storedType.orElse("text"), attribute);
+  }
+
+  /** Adds a clause if {@code typeName} would have other letters than {@code attribute}. */
+  private String addCollation(String typeName, PublishedTable.Attribute attribute) {
+    boolean needsUnicode = hasUnicodeCollation(attribute);
+    return attribute.collation() == null
+            || isUnicode(session.findType(typeName).orElseThrow()) == needsUnicode
+        ? typeName
+        : typeName
+            + " COLLATE "
+            + SourceConnection.quoteName(
+                (needsUnicode ? Collation.C_UTF8 : Collation.C).getSqlName());
   }
 }

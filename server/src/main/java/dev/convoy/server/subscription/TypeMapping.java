@@ -55,11 +55,14 @@ public final class TypeMapping {
     return collation == null || BYTE_ORDER_COLLATION.matcher(collation).matches();
   }
 
-  /**
-   * Returns whether {@code collation} is C.utf8, which a column keeps only with a COLLATE clause.
-   */
+  /** Returns whether the locale or collation {@code name} has letters outside ASCII. */
+  public static boolean hasUnicodeLetters(@Nullable String name) {
+    return !isSupportedCollation(name);
+  }
+
+  /** Returns whether {@code collation} is C.utf8, which orders by code point too. */
   public static boolean isUnicodeCollation(@Nullable String collation) {
     return collation != null
-        && collation.matches("(\"?pg_catalog\"?\\.)?\"?(C\\.utf8|C\\.UTF-8|pg_c_utf8)\"?");
+        && collation.matches("(\"?pg_catalog\"?\\.)?\"?(C\\.(?i:utf-?8)|pg_c_utf8)\"?");
   }
 }

@@ -11,6 +11,7 @@ import dev.convoy.cluster.access.AccessControlList;
 import dev.convoy.cluster.access.ColumnGrant;
 import dev.convoy.cluster.access.Privilege;
 import dev.convoy.cluster.access.Role;
+import dev.convoy.cluster.schema.DefaultCollations;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.PredefinedRole;
@@ -264,7 +265,11 @@ final class AccessTables {
         .addConstants("datallowconn", BOOLEAN, true)
         .addConstants("datconnlimit", INTEGER, -1)
         .addConstants("dattablespace", SqlType.OID, 1663)
-        .addConstants("datcollate datctype", TEXT, "C")
+        .addConstants("datcollate", TEXT, "C")
+        .addColumn(
+            "datctype",
+            TEXT,
+            catalog -> DefaultCollations.getDefault(catalog.contents()).getCollation().getSqlName())
         .addConstants("daticulocale", TEXT, null)
         .addColumn("datacl", TEXT_ARRAY, catalog -> formatList(catalog, Securable.DATABASE));
   }

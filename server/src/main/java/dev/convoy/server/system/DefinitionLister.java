@@ -27,6 +27,7 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.repository.BackupCatalog;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.IdentityKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -82,6 +83,15 @@ final class DefinitionLister {
             .stream()
             .map(qualifier::rewriteObject)
             .toList();
+    DefaultCollation collation = catalog.getDefaultCollation();
+    // Only a backup lists it. One that names no collation has the legacy one.
+    if (requiresPositions && !collation.isLegacy()) {
+      addDefinition(
+          BackupCatalog.Definition.COLLATION_KIND,
+          null,
+          collation.getSqlName(),
+          collation.formatAlteration());
+    }
     objects.forEach(this::addObject);
     if (context.authorizer().isSuperuser()) {
       new AccessFormatter(context.getAccessCatalog()).formatAll(catalog, this::addDefinition);

@@ -89,6 +89,6 @@ final class PostgresTables {
   }
 
   private static String getShownValue(SystemContext context, Setting setting) {
-    return context.settings().getShownValue(setting, context.snapshot()::getClusterVersion);
+    return context.settings().getShownValue(setting, reader -> reader.apply(context.snapshot()));
   }
 }

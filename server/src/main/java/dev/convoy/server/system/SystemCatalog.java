@@ -10,6 +10,7 @@ import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.local.ResidentRows;
+import dev.convoy.types.DefaultCollation;
 import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.vector.Batch;
 import java.util.Comparator;
@@ -221,5 +222,10 @@ public final class SystemCatalog implements Catalog {
   @Override
   public List<Long> listReferencingIds(long relationId) {
     return userCatalog.listReferencingIds(relationId);
+  }
+
+  @Override
+  public DefaultCollation getDefaultCollation() {
+    return userCatalog.getDefaultCollation();
   }
 }

@@ -19,6 +19,7 @@ import dev.convoy.types.format.ObjectKeys;
 import dev.convoy.types.function.StringFunctions;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats the user's types and functions as SQL. */
 record TypeFormatter(Catalog catalog) {
@@ -60,7 +61,7 @@ record TypeFormatter(Catalog catalog) {
     return "CREATE "
         + formatIdentity(domain)
         + " AS "
-        + formatColumnType(value)
+        + formatType(value, findInheritedCollation(value))
         + (value.isNullable() ? "" : " NOT NULL")
         + (value.defaultSql() == null ? "" : alteration + " SET DEFAULT " + value.defaultSql())
         + domain.checks().stream()
@@ -187,15 +188,25 @@ record TypeFormatter(Catalog catalog) {
   }
 
   String formatColumnType(ColumnDescriptor column) {
-    Collation collation = column.type().getScalarType().collation();
-    Collation inherited =
-        DomainDescriptor.findDomain(catalog, column)
-            .map(domain -> domain.value().type().getScalarType().collation())
-            .orElse(null);
+    return formatType(
+        column, catalog.getDefaultCollation().normalize(findInheritedCollation(column)));
+  }
+
+  private @Nullable Collation findInheritedCollation(ColumnDescriptor column) {
+    DomainDescriptor domain = DomainDescriptor.findDomain(catalog, column).orElse(null);
+    return domain != null
+        ? domain.value().type().getCollation()
+        : catalog.getDefaultCollation().isLegacy() ? null : column.type().getTypeCollation();
+  }
+
+  /** Adds a COLLATE clause unless {@code column} has the collation {@code inherited}. */
+  private String formatType(ColumnDescriptor column, @Nullable Collation inherited) {
+    Collation collation = column.type().getCollation();
     return ObjectReferences.formatDeclaredType(catalog, column)
         + (collation == inherited
             ? ""
             : " COLLATE "
-                + SchemaFormatter.quoteName(collation == null ? "C" : collation.getSqlName()));
+                + SchemaFormatter.quoteName(
+                    collation == null ? "default" : collation.getSqlName()));
   }
 }

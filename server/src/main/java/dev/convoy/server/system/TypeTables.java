@@ -12,6 +12,7 @@ import com.google.common.collect.Maps;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.plan.catalog.FunctionDescriptor;
 import dev.convoy.server.system.ResourceRows.Row;
+import dev.convoy.types.Collation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.StringFunctions;
@@ -34,6 +35,7 @@ final class TypeTables {
   private static final long SCHEMA_OID = CatalogSchema.PG_CATALOG.oid();
 
   private static final long INTERNAL_LANGUAGE_OID = 12;
+  private static final long C_COLLATION_OID = 950;
   private static final long UTF8_COLLATION_OID = 811;
 
   /** A row of pg_proc. */
@@ -196,9 +198,12 @@ final class TypeTables {
                   3533L));
     }
     Row row = requireNonNull(TYPES_BY_OID.get(oid));
-    return type.getScalarType().collation() == null
+    Collation collation = type.getCollation();
+    return collation == null
         ? row
-        : row.withValues(Map.of("typcollation", UTF8_COLLATION_OID));
+        : row.withValues(
+            Map.of(
+                "typcollation", collation == Collation.C ? C_COLLATION_OID : UTF8_COLLATION_OID));
   }
 
   /**

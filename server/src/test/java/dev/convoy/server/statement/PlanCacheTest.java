@@ -243,6 +243,7 @@ class PlanCacheTest {
         true,
         IndexDescriptor.PREDICATE_VERSION,
         null,
+        null,
         null);
   }
 

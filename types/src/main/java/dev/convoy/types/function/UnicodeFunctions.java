@@ -3,11 +3,13 @@ package dev.convoy.types.function;
 import dev.convoy.types.Collation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.ObjectDirectory;
+import dev.convoy.types.kernel.TextPaths;
 import dev.convoy.types.regex.Regex;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /**
@@ -20,11 +22,9 @@ public final class UnicodeFunctions {
   private UnicodeFunctions() {}
 
   static void register(FunctionTable table) {
+    defineCaseMapping(table, "lower", 'A', Character::toLowerCase);
+    defineCaseMapping(table, "upper", 'a', Character::toUpperCase);
     Map.<String, UnaryOperator<String>>of(
-            "lower",
-            UnicodeFunctions::toLowerCase,
-            "upper",
-            text -> mapCodePoints(text, (_, codePoint) -> Character.toUpperCase(codePoint)),
             "initcap",
             text ->
                 mapCodePoints(
@@ -55,6 +55,17 @@ public final class UnicodeFunctions {
         call ->
             ObjectDirectory.mapElements(
                 Objects.requireNonNull(call.getValue(0)), text -> toLowerCase((String) text)));
+  }
+
+  private static void defineCaseMapping(
+      FunctionTable table, String name, char sourceBase, IntUnaryOperator mapping) {
+    table
+        .define(
+            NAME_PREFIX + name,
+            SqlType.TEXT,
+            List.of(SqlType.TEXT),
+            call -> mapCodePoints(call.getText(0), (_, codePoint) -> mapping.applyAsInt(codePoint)))
+        .withFastPath(_ -> TextPaths.createCaseMapping(sourceBase, mapping));
   }
 
   private static String toLowerCase(String text) {

@@ -13,6 +13,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** Fast paths on UTF-8 bytes. */
 public final class TextPaths {
@@ -130,6 +131,56 @@ public final class TextPaths {
       }
       return true;
     };
+  }
+
+  /**
+   * As {@link #createCaseShift}, and applies {@code mapping} to each code point outside ASCII.
+   * Declines if that changes the length of one in UTF-8.
+   */
+  public static FastPath createCaseMapping(char sourceBase, IntUnaryOperator mapping) {
+    FastPath asciiShift = createCaseShift(sourceBase);
+    return (arguments, result) -> {
+      if (!asciiShift.tryApply(arguments, result)) {
+        return false;
+      }
+      TextVector text = (TextVector) result;
+      byte[] bytes = text.getBytes();
+      int byteCount = text.getOffsets()[text.getRowCount()];
+      for (int index = 0; index < byteCount; ) {
+        // The shift has reserved a word beyond the text.
+        long highBits = (long) LONGS.get(bytes, index) & (LOW_BITS << 7);
+        index += Long.numberOfTrailingZeros(highBits) / Byte.SIZE;
+        if (highBits != 0 && index < byteCount) {
+          int length = Integer.numberOfLeadingZeros(~bytes[index] << 24);
+          if (length < 2
+              || index + length > byteCount
+              || !tryMapCodePoint(bytes, index, length, mapping)) {
+            return false;
+          }
+          index += length;
+        }
+      }
+      return true;
+    };
+  }
+
+  /** Maps the code point of {@code length} bytes in place, unless the result has another length. */
+  private static boolean tryMapCodePoint(
+      byte[] bytes, int start, int length, IntUnaryOperator mapping) {
+    int codePoint = bytes[start] & (0x7F >> length);
+    for (int index = start + 1; index < start + length; index++) {
+      codePoint = codePoint << 6 | (bytes[index] & 0x3F);
+    }
+    int mapped = mapping.applyAsInt(codePoint);
+    if (length != (mapped < 0x80 ? 1 : mapped < 0x800 ? 2 : mapped < 0x10000 ? 3 : 4)) {
+      return false;
+    }
+    for (int index = start + length - 1; index > start; index--) {
+      bytes[index] = (byte) (0x80 | (mapped & 0x3F));
+      mapped >>= 6;
+    }
+    bytes[start] = (byte) (0xFF00 >> length | mapped);
+    return true;
   }
 
   /** Applies {@code path} to the first argument in lower case. */

@@ -22,6 +22,7 @@ import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
 import dev.convoy.cli.transfer.manifest.TableDefinition;
 import dev.convoy.cli.transfer.manifest.ViewOwners;
 import dev.convoy.plan.catalog.SchemaNames;
+import dev.convoy.repository.BackupCatalog;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -294,6 +295,8 @@ final class DefinitionRestorer {
           grantPrivileges(client, step, MISSING_ROLE_OR_PRIVILEGE);
         }
       }
+      // RestoredCollation has applied it.
+      case BackupCatalog.Definition.COLLATION_KIND -> {}
       case "privileges" -> grantPrivileges(client, step, MISSING_ROLE);
       case Definition.OMISSION_KIND -> omissions.add(step.sql());
       case ViewOwners.KIND -> {

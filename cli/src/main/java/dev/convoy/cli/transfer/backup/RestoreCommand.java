@@ -139,6 +139,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (source.isResumed()) {
       progressTable.requireBackup(client, source.identity());
     } else {
+      new RestoredCollation(source.definitions()).applyDefault(client);
       progressTable.createTable(client, source.identity());
     }
     boolean hasCreatedObjects = definitions.createObjects(client);

@@ -6,7 +6,9 @@ import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.table.TableColumn;
 import dev.convoy.server.subscription.TypeMapping;
-import dev.convoy.types.SqlException;
+import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.Collation;
+import dev.convoy.types.DefaultCollation;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -56,32 +58,24 @@ record ColumnConverter(
     if (!storedType.orElse(column.type()).equals(column.type())) {
       report.addWriteDifference(label + ": the precision of " + column.type());
     }
-    String collation =
-        column.collation() == null
-                && defaultCollation.keepsUnicode()
-                && hasDefaultCollation(column.type())
-            ? DumpedCollation.UNICODE_NAME
-            : column.collation();
-    boolean isUnicode = TypeMapping.isUnicodeCollation(collation);
     if (storedType.isEmpty()) {
       convertToText(table, column, "the type " + column.type());
-    } else if (!isSupported(collation)) {
-      convertToText(table, column, "COLLATE " + collation);
+    } else if (!isSupported(column.collation())) {
+      convertToText(table, column, "COLLATE " + column.collation());
     }
     String constraints =
-        (isUnicode ? " COLLATE " + collation : "") + (column.isNullable() ? "" : " NOT NULL");
+        formatCollation(column, storedType.orElse("text"))
+            + (column.isNullable() ? "" : " NOT NULL");
     String defaultSql = column.defaultSql();
     if (defaultSql != null) {
       Matcher literal = CAST_LITERAL.matcher(defaultSql);
-      Optional<String> collatedSql = tryAddCollations(defaultSql);
+
       if (storedType.isEmpty() && literal.matches()) {
         constraints += " DEFAULT " + literal.group(1);
       } else if (storedType.isPresent()
           && objects.findOmittedCall(defaultSql).isEmpty()
-          && collatedSql.isPresent()
-          && isValidDefault(
-              "(" + sequences.replaceCalls(collatedSql.get()) + ")::" + storedType.get())) {
-        constraints += " DEFAULT " + collatedSql.get();
+          && isValidDefault("(" + sequences.replaceCalls(defaultSql) + ")::" + storedType.get())) {
+        constraints += " DEFAULT " + defaultSql;
       } else {
         // A type with a schema may be a domain, whose default would apply.
         boolean changesWrites =
@@ -94,19 +88,31 @@ record ColumnConverter(
     return new TableColumn(column.name(), storedType.orElse("text"), constraints);
   }
 
-  /** A default for which this fails is deferred, and then reported with the reason. */
-  private Optional<String> tryAddCollations(String defaultSql) {
-    try {
-      return Optional.of(defaultCollation.addClauses(defaultSql));
-    } catch (SqlException _) {
-      return Optional.empty();
+  /** Returns the clause that gives {@code column}, stored as {@code type}, its source's letters. */
+  private String formatCollation(DumpedTable.Column column, String type) throws SQLException {
+    String written = column.collation();
+    Optional<DefaultCollation> differentDefault = defaultCollation.findColumnCollation();
+    String name;
+    if (written == null) {
+      name =
+          differentDefault.isPresent() && hasDefaultCollation(type)
+              ? differentDefault.get().getSqlName()
+              : null;
+    } else if (written.endsWith("\"default\"")) {
+      name = differentDefault.map(DefaultCollation::getSqlName).orElse("default");
+    } else {
+      name = (TypeMapping.hasUnicodeLetters(written) ? Collation.C_UTF8 : Collation.C).getSqlName();
     }
+    return name == null ? "" : " COLLATE " + SchemaFormatter.quoteName(name);
   }
 
+  /**
+   * Of the two clauses, the one that is not the cluster's default fails unless the type is text.
+   */
   private boolean hasDefaultCollation(String type) throws SQLException {
     return !type.replace("[]", "").equals("name")
         && !objects.isCollatedDomain(type)
-        && isValid("NULL::%s COLLATE %s WHERE false".formatted(type, DumpedCollation.UNICODE_NAME));
+        && isValid("NULL::%s COLLATE \"C\" COLLATE \"C.utf8\" WHERE false".formatted(type));
   }
 
   /** Returns a type that has the values, the equality and the order of {@code type}. */

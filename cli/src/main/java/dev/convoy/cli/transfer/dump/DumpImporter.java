@@ -133,8 +133,8 @@ public final class DumpImporter {
 
   public DumpImporter(Path path, Client client, DumpOptions options, List<String> textColumnNames) {
     this.options = options;
-    collation = new DumpedCollation(options.acceptsByteOrderText);
-    objects = new DumpedObjects(client, collation);
+    collation = new DumpedCollation(client, options);
+    objects = new DumpedObjects(client);
     views = new DumpedViews(namespaces, objects, policies);
     converter =
         new ColumnConverter(
@@ -146,13 +146,15 @@ public final class DumpImporter {
   /** Returns false if a definition was left out that decides what later writes store. */
   public boolean importDump(KeyOptions keys, ValueOptions valueOptions, ParallelLoader loader)
       throws IOException, SQLException, ExecutionException, InterruptedException {
+    boolean isAscii;
     try (DumpScanner scanner = new DumpScanner(path)) {
       for (var statement = scanner.readStatement();
           statement != null;
           statement = scanner.readStatement()) {
         collectStatement(statement);
       }
-      session.checkEncoding(scanner.isAscii());
+      isAscii = scanner.isAscii();
+      session.checkEncoding(isAscii);
     } catch (java.nio.charset.CharacterCodingException failure) {
       throw new IllegalArgumentException(
           path + " is not UTF-8 text; write it with pg_dump --format=plain --encoding=UTF8",
@@ -170,20 +172,15 @@ public final class DumpImporter {
     }
     parentByPartition.values().forEach(views::addPartitionedTable);
     Sets.union(parentByPartition.keySet(), foreignTables).forEach(views::addTableWithoutCopy);
-    if (!collation.isKept() && !collation.keepsUnicode()) {
-      // The definitions have used the default collation of the source, which may know all letters.
-      client.keepArgumentCollation();
-    }
     try {
+      collation.applyDefault(report);
       objects.createObjects(domains, views, report);
       recordChangedColumns();
       objects.omitUsersOfChangedColumns(domains, views, report);
       for (DumpedTable table : definitions.values()) {
         convertTable(table);
       }
-      if (!options.acceptsByteOrderText) {
-        collation.refuseUnsupportedLocales(report);
-      }
+      collation.addRefusals(report, !isAscii && hasTextColumns());
       checkForeignPartitions();
       policies.checkTables(tables.keySet(), report);
       report.checkRefusals();
@@ -191,6 +188,7 @@ public final class DumpImporter {
     } catch (IllegalArgumentException refusal) {
       objects.printOmissions();
       objects.dropObjects();
+      collation.revertDefault();
       throw refusal;
     }
     Map<String, List<TableColumn>> existingTables = TableColumn.readTables(client);
@@ -198,6 +196,7 @@ public final class DumpImporter {
       client.createMissingSchema(schema);
     }
     createTables(keys);
+    Map<String, List<TableColumn>> createdTables = TableColumn.readTables(client);
     sequences.runAlterations(client, report);
     policies.enableRowSecurity(client);
     views.createViews(client, Sets.difference(definitions.keySet(), tables.keySet()));
@@ -224,6 +223,7 @@ public final class DumpImporter {
                             rows.getValue(),
                             definitions,
                             existingTables.getOrDefault(rows.getKey(), List.of()),
+                            createdTables.getOrDefault(rows.getKey(), List.of()),
                             valueOptions)
                         .createLoad())
             .toList());
@@ -232,15 +232,14 @@ public final class DumpImporter {
     }
     policies.createPolicies(client, tables.keySet(), views, objects, report);
     runOptionalStatements(finalStatements);
-    if (!options.acceptsByteOrderText
-        && !collation.isKept()
-        && tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText)) {
-      System.out.println(
-          collation.keepsUnicode()
-              ? "The text columns and the imported definitions have the collation \"C.utf8\". In your own statements, literals and text from json, jsonb and enums have \"C\", whose letters are ASCII: write upper('ä' COLLATE \"C.utf8\")."
-              : "Text compares, sorts and changes case as under the collation \"C\", whatever the default collation of the dumped database was. To have that checked, use pg_dump --create.");
+    if (hasTextColumns()) {
+      collation.printDifferences();
     }
     return !report.printWriteDifferences();
+  }
+
+  private boolean hasTextColumns() {
+    return tables.values().stream().flatMap(List::stream).anyMatch(TableColumn::isText);
   }
 
   private void runOptionalStatements(List<String> statements) throws SQLException {
@@ -362,7 +361,7 @@ public final class DumpImporter {
   private void collectStatement(DumpScanner.DumpStatement statement) throws SQLException {
     String sql = types.expandStatement(statement.sql());
     Optional<DumpedTable> table = DumpedTable.parseStatement(sql);
-    collation.collectDefinition(sql);
+    collation.collectStatement(sql);
     Matcher matcher = PRIMARY_KEY.matcher(sql);
     if (table.isPresent()) {
       session.checkLiterals(sql);
@@ -450,7 +449,7 @@ public final class DumpImporter {
   }
 
   private void omitStatement(String sql) {
-    collation.collectStatement(sql);
+
     Matcher matcher = CREATE_FOREIGN_TABLE.matcher(sql);
     if (matcher.matches()) {
       foreignTables.add(getLabel(matcher.group(1), unquoteName(matcher.group(2))));
@@ -505,7 +504,7 @@ public final class DumpImporter {
           "the file creates the table " + table.name() + " twice; import one dump at a time");
     }
     views.addTable(table.name(), table.columns());
-    collation.collectTable(TableLabel.parse(label), table.columns());
+
     definitions.put(
         label, new DumpedTable(table.schema(), label, table.columns(), table.constraints()));
     table

@@ -60,7 +60,7 @@ final class DumpedObjects {
   }
 
   private final Client client;
-  private final DumpedCollation collation;
+
   private final Map<String, Definition> definitionsBySql = new LinkedHashMap<>();
   private final List<Definition> created = new ArrayList<>();
   private final List<String> undoStatements = new ArrayList<>();
@@ -78,9 +78,8 @@ final class DumpedObjects {
 
   private CallQualifier qualifier = new CallQualifier(Set.of());
 
-  DumpedObjects(Client client, DumpedCollation collation) {
+  DumpedObjects(Client client) {
     this.client = client;
-    this.collation = collation;
   }
 
   /** Returns false unless {@code sql} creates a type or function. */
@@ -153,13 +152,7 @@ final class DumpedObjects {
 
   /** Runs dumped {@code statements} in one transaction, or returns why they are left out. */
   Optional<String> tryExecute(List<String> statements) throws SQLException {
-    try {
-      return client.tryExecute(
-          qualifyCalls(
-              statements.stream().map(collation::addClauses).collect(Collectors.joining("; "))));
-    } catch (SqlException failure) {
-      return Optional.of(String.valueOf(failure.getMessage()));
-    }
+    return client.tryExecute(qualifyCalls(String.join("; ", statements)));
   }
 
   private Definition rewriteDefinition(Definition definition, DumpedViews views) {
@@ -169,8 +162,7 @@ final class DumpedObjects {
           definition.kind(),
           definition.schema(),
           definition.name(),
-          collation
-              .addClauses(BodyQualifier.qualifyRelations(sql, views::findHidingSchema))
+          BodyQualifier.qualifyRelations(sql, views::findHidingSchema)
               .substring(sql.length() - definition.restSql().length()));
     } catch (SqlException failure) {
       omitChangedDefinition(definition, String.valueOf(failure.getMessage()));

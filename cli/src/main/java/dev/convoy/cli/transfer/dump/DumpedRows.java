@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * one transaction.
  *
  * @param existingColumns the columns of the table if the dump does not create it, else none
+ * @param storedColumns the columns of the table in the cluster, with the base types of their
+ *     domains
  */
 record DumpedRows(
     Path path,
@@ -38,6 +41,7 @@ record DumpedRows(
     List<Section> sections,
     Map<String, DumpedTable> definitions,
     List<TableColumn> existingColumns,
+    List<TableColumn> storedColumns,
     ValueOptions valueOptions)
     implements ParallelLoader.Task {
   private static final String CONFLICT_CLAUSE = " ON CONFLICT DO NOTHING";
@@ -166,14 +170,15 @@ record DumpedRows(
     if (!existingColumns.isEmpty() || definition == null) {
       return existingColumns;
     }
+    Map<String, String> nameTypes =
+        storedColumns.stream()
+            .filter(column -> column.type().matches("name(\\[])?"))
+            .collect(Collectors.toMap(TableColumn::name, TableColumn::type));
     List<TableColumn> columns =
         definition.listStoredColumns().stream()
             .map(
-                column -> {
-                  String type = column.type().replace("\"", "");
-                  return new TableColumn(
-                      column.name(), type.matches("name(\\[])?") ? type : "text");
-                })
+                column ->
+                    new TableColumn(column.name(), nameTypes.getOrDefault(column.name(), "text")))
             .toList();
     return columns.stream().allMatch(column -> column.type().equals("text")) ? List.of() : columns;
   }

@@ -1,10 +1,11 @@
 package dev.convoy.server.subscription;
 
+import dev.convoy.types.DefaultCollation;
 import java.util.Objects;
 
 /** How the source compares the columns that have no COLLATE clause. */
-record DefaultCollation(String sortLocale, String characterLocale, String encoding) {
-  static DefaultCollation readFrom(SourceConnection connection) {
+record SourceLocale(String sortLocale, String characterLocale, String encoding) {
+  static SourceLocale readFrom(SourceConnection connection) {
     // Version 17 has renamed daticulocale. Both are null for the provider libc.
     return connection
         .queryRows(
@@ -15,7 +16,7 @@ record DefaultCollation(String sortLocale, String characterLocale, String encodi
             """,
             row -> {
               String locale = row.getBoolean(4) ? row.getString(1) + "-x-icu" : row.getString(1);
-              return new DefaultCollation(
+              return new SourceLocale(
                   Objects.requireNonNullElse(locale, row.getString(2)),
                   Objects.requireNonNullElse(locale, row.getString(3)),
                   row.getString(5));
@@ -33,7 +34,15 @@ record DefaultCollation(String sortLocale, String characterLocale, String encodi
   }
 
   boolean isUnicode() {
-    return isUnicodeLocale(characterLocale) && !TypeMapping.hasOnlyAsciiLetters(encoding);
+    return TypeMapping.hasUnicodeLetters(characterLocale) && !hasOnlyAsciiLetters();
+  }
+
+  boolean hasOnlyAsciiLetters() {
+    return TypeMapping.hasOnlyAsciiLetters(encoding);
+  }
+
+  DefaultCollation getDefaultCollation() {
+    return isUnicode() ? DefaultCollation.C_UTF8 : DefaultCollation.C;
   }
 
   String describeUnsupportedSetting() {
@@ -44,11 +53,6 @@ record DefaultCollation(String sortLocale, String characterLocale, String encodi
   }
 
   private static boolean isSupportedLocale(String locale) {
-    return TypeMapping.isSupportedCollation(locale) || isUnicodeLocale(locale);
-  }
-
-  /** The C library ignores the case and the hyphen of an encoding. */
-  private static boolean isUnicodeLocale(String locale) {
-    return locale.matches("C\\.(?i)utf-?8");
+    return TypeMapping.isSupportedCollation(locale) || TypeMapping.isUnicodeCollation(locale);
   }
 }
