@@ -33,7 +33,7 @@ final class KeyHint {
   private static final int MIN_VALUES_PER_KEY = 1024;
 
   // Sorting a key costs about as much as scanning this many rows.
-  private static final int SORT_COST = 32;
+  static final int SORT_COST = 32;
 
   private final int columnIndex;
   private final SearchKeys searchKeys;
@@ -53,6 +53,10 @@ final class KeyHint {
 
   int getColumnIndex() {
     return columnIndex;
+  }
+
+  FlatVector getKeys() {
+    return keys;
   }
 
   int getKeyCount() {

@@ -48,6 +48,7 @@ public final class ScanFilter implements RowFilter {
   private final Map<Integer, ValueSet> valueSets = new LinkedHashMap<>();
   private final List<KeyHint> keyHints = new ArrayList<>();
   private final List<Residual> residuals = new ArrayList<>();
+  private @Nullable WholeKeyHint wholeKeyHint;
 
   public ScanFilter(ScanRequest request) {
     this.request = request;
@@ -89,6 +90,11 @@ public final class ScanFilter implements RowFilter {
               || isPrimaryKeyColumn(getColumnIndex(keyFilter.column())))) {
         keyHints.add(new KeyHint(getColumnIndex(keyFilter.column()), keys));
       }
+    }
+    if (request.primaryKeys() != null) {
+      setWholeKeyHint(request.primaryKeys());
+    } else if (request.table().primaryKey().size() > 1 && keyHints.size() > 1) {
+      wholeKeyHint = WholeKeyHint.combineHints(request, keyHints);
     }
   }
 
@@ -172,8 +178,33 @@ public final class ScanFilter implements RowFilter {
     return ranges;
   }
 
-  /** See {@link KeyHint}. */
-  public void addKeyHint(int columnIndex, FlatVector keys) {
+  /**
+   * Says that only the rows with {@code keys} are needed. The request starts with the columns of the
+   * primary key.
+   */
+  public void addPrimaryKeyHints(Batch keys) {
+    for (int i = 0; i < keys.getColumnCount(); i++) {
+      addKeyHint(i, keys.getVector(i).flatten());
+    }
+    setWholeKeyHint(keys);
+  }
+
+  private void setWholeKeyHint(Batch keys) {
+    wholeKeyHint = keys.getColumnCount() > 1 ? new WholeKeyHint(request.table(), keys) : null;
+  }
+
+  @Nullable WholeKeyHint getWholeKeyHint() {
+    return wholeKeyHint;
+  }
+
+  @Override
+  public @Nullable WholeKeys findWholeKeyHashes(int maxKeyCount) {
+    return wholeKeyHint != null && wholeKeyHint.getKeyCount() <= maxKeyCount
+        ? wholeKeyHint.getHashes()
+        : null;
+  }
+
+  private void addKeyHint(int columnIndex, FlatVector keys) {
     keyHints.add(new KeyHint(columnIndex, keys));
     if (keys instanceof LongVector longs) {
       valueSets.merge(

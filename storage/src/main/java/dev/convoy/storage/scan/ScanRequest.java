@@ -1,4 +1,5 @@
 package dev.convoy.storage.scan;
+import org.jspecify.annotations.Nullable;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
@@ -19,6 +20,7 @@ import java.util.List;
  * TableDescriptor#ROW_ID_ORDINAL}. The first {@code outputCount} columns are returned.
  *
  * @param keyFilters hints: rows that they reject may still be returned
+ * @param primaryKeys null, or the hint that only the rows with these whole keys are needed
  */
 public record ScanRequest(
     TableDescriptor table,
@@ -27,7 +29,19 @@ public record ScanRequest(
     int outputCount,
     Expression filter,
     List<ColumnKeyFilter> keyFilters,
-    EvaluationContext context) {
+    EvaluationContext context,
+    @Nullable Batch primaryKeys) {
+  public ScanRequest(
+      TableDescriptor table,
+      List<Column> columns,
+      List<Integer> ordinals,
+      int outputCount,
+      Expression filter,
+      List<ColumnKeyFilter> keyFilters,
+      EvaluationContext context) {
+    this(table, columns, ordinals, outputCount, filter, keyFilters, context, null);
+  }
+
   /** A runtime filter on one of the scan's columns. */
   public record ColumnKeyFilter(Column column, KeyFilter filter) {}
 
@@ -66,7 +80,7 @@ public record ScanRequest(
 
   /**
    * Returns a scan of the columns at {@code ordinals}, for the rows with {@code primaryKeys}, which
-   * have the types of the key's columns. Of a composite key, it may also return other combinations
+   * have the types of the key's columns. Of a composite key, it may also return a few other combinations
    * of the given values.
    */
   public static ScanRequest createKeyLookup(
@@ -92,6 +106,7 @@ public record ScanRequest(
         ordinals.size(),
         Expressions.createConjunction(conjuncts),
         List.of(),
-        EvaluationContext.DEFAULT);
+        EvaluationContext.DEFAULT,
+        primaryKeys);
   }
 }

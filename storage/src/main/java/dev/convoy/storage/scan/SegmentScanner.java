@@ -121,7 +121,11 @@ final class SegmentScanner {
     if (!mayMatchHeader(candidate)) {
       return false;
     }
-    int[] found = null;
+    WholeKeyHint wholeKeys = filter.getWholeKeyHint();
+    int[] found = wholeKeys == null ? null : wholeKeys.findPositions(candidate.segment(), indexReader);
+    if (found != null) {
+      return keepMatches(candidate.segment(), new Matches(found, null));
+    }
     int count = 0;
     for (KeyHint hint : filter.getKeyHints()) {
       int[] matches =

@@ -26,7 +26,8 @@ final class HeaderSections {
     INVERSIONS(2),
     KEY_SUMMARY(4),
     SUBKEY_SUMMARIES(6),
-    POSITION_INDEXES(8);
+    POSITION_INDEXES(8),
+    WHOLE_KEY_INDEXES(10);
 
     private final int tag;
 

@@ -1,4 +1,5 @@
 package dev.convoy.storage.segment;
+import java.util.List;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteReader;
@@ -24,24 +25,37 @@ public final class PositionIndexReader {
    * column must be scanned. Except for row ids, a few other positions may be included.
    */
   public int @Nullable [] findPositions(Segment segment, int storedOrdinal, SearchKeys keys) {
-    PositionIndex index = segment.findPositionIndex(storedOrdinal);
+    return findPositions(segment, segment.findPositionIndex(storedOrdinal), keys);
+  }
+
+  /**
+   * As {@link #findPositions}, for the {@linkplain SearchKeys#hashWholeKeys hashes} of a key that
+   * consists of {@code storedOrdinals}.
+   */
+  public int @Nullable [] findWholeKeys(
+      Segment segment, List<Integer> storedOrdinals, SearchKeys keyHashes) {
+    return findPositions(segment, segment.findWholeKeyIndex(storedOrdinals), keyHashes);
+  }
+
+  private int @Nullable [] findPositions(
+      Segment segment, @Nullable PositionIndex index, SearchKeys keys) {
     if (index == null) {
       return null;
     }
-    boolean isHashed = index.hashBits() > 0;
-    long[] sorted = isHashed ? segment.selectHashes(index, keys) : keys.getValues();
+    long[] sorted = index.hashBits() > 0 ? segment.selectHashes(index, keys) : keys.getValues();
     if (sorted.length == 0) {
       return new int[0];
     }
-    ColumnHeader column = segment.getColumn(storedOrdinal);
-    int first = isHashed ? 0 : Arrays.binarySearch(sorted, column.minimum());
-    int start = first < 0 ? -first - 1 : first;
-    int end =
-        isHashed ? sorted.length : Math.abs(Arrays.binarySearch(sorted, column.maximum()) + 1);
-    if (end - start > getMaxMatchCount(segment)) {
-      return null;
+    int start = 0;
+    int end = sorted.length;
+    if (index.hashBits() == 0) {
+      ColumnHeader column = segment.getColumn(index.storedOrdinal());
+      int first = Arrays.binarySearch(sorted, column.minimum());
+      start = first < 0 ? -first - 1 : first;
+      end = Math.abs(Arrays.binarySearch(sorted, column.maximum()) + 1);
     }
-    if (!trySearchTree(segment, index, Arrays.copyOfRange(sorted, start, end))) {
+    if (end - start > getMaxMatchCount(segment)
+        || !trySearchTree(segment, index, Arrays.copyOfRange(sorted, start, end))) {
       return null;
     }
     int[] found = Arrays.copyOf(positions, foundKeys.getRowCount());

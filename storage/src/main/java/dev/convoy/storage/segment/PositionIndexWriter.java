@@ -1,4 +1,5 @@
 package dev.convoy.storage.segment;
+import com.google.common.primitives.Ints;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.RowIds;
@@ -17,6 +18,8 @@ final class PositionIndexWriter {
   // A key column with at most this many rows per value makes indexes of the others needless.
   private static final int MAX_ROWS_PER_VALUE = 8;
   private static final int MIN_DISTINCT_COUNT = 256;
+  // The distinct counts are estimates with a standard error of 3%.
+  private static final double MIN_UNIQUE_SHARE = 0.85;
   // From this mean distance of its keys on, most lookups in a segment's range fail.
   private static final int MIN_BLOOM_DISTANCE = 256;
   // From this mean distance on, hashes take much less space than values.
@@ -61,6 +64,25 @@ final class PositionIndexWriter {
         rows.getVector(rowIdIndex).flatten(),
         hasScatteredIds ? MIN_BLOOM_DISTANCE : 0);
     return indexes;
+  }
+
+  /** Writes one index on a composite key, unless a column alone nearly identifies each row. */
+  List<WholeKeyIndex> writeWholeKeyIndexes(
+      TableDescriptor table, Batch rows, double[] distinctCounts) {
+    List<Integer> ordinals = table.primaryKey();
+    if (ordinals.size() < 2
+        || ordinals.stream()
+            .anyMatch(
+                ordinal ->
+                    ordinal >= distinctCounts.length
+                        || distinctCounts[ordinal] >= MIN_UNIQUE_SHARE * rows.getRowCount())) {
+      return List.of();
+    }
+    writeIndex(
+        WholeKeyIndex.HASH_ORDINAL,
+        SearchKeys.hashWholeKeys(rows.selectColumns(Ints.toArray(ordinals))),
+        Double.POSITIVE_INFINITY);
+    return List.of(new WholeKeyIndex(ordinals, indexes.removeLast()));
   }
 
   /** Prefers the shard key, by which tables are joined. */

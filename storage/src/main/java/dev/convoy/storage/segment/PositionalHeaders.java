@@ -60,6 +60,6 @@ final class PositionalHeaders {
             && positionIndexes.stream()
                 .noneMatch(index -> index.storedOrdinal() == Segment.ROW_ID_ORDINAL);
     return new SegmentHeader(
-        layout, hasConsecutiveRowIds, columns, inversions, summaries, positionIndexes);
+        layout, hasConsecutiveRowIds, columns, inversions, summaries, positionIndexes, List.of());
   }
 }

@@ -1,4 +1,6 @@
 package dev.convoy.storage.segment;
+import java.util.stream.IntStream;
+import dev.convoy.types.vector.Batch;
 
 import com.google.common.primitives.Longs;
 import dev.convoy.types.SqlType;
@@ -31,6 +33,15 @@ public final class SearchKeys {
     vector.reset(values.length);
     System.arraycopy(values, 0, vector.getValues(), 0, values.length);
     return new SearchKeys(vector);
+  }
+
+  /** Returns one hash for each row of {@code keys}, which has the columns of a composite key. */
+  public static LongVector hashWholeKeys(Batch keys) {
+    LongVector keyHashes = new LongVector(SqlType.BIGINT);
+    keyHashes.reset(keys.getRowCount());
+    new VectorHasher()
+        .hashRows(keys, IntStream.range(0, keys.getColumnCount()).toArray(), keyHashes.getValues());
+    return keyHashes;
   }
 
   /** Hashes twice, because the high bits of a shard key's hash are equal within a shard. */

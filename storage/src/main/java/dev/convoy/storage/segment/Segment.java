@@ -1,4 +1,5 @@
 package dev.convoy.storage.segment;
+import java.util.stream.Stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -90,7 +91,9 @@ public final class Segment implements AutoCloseable {
     orderMaximum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).maximum();
     rowIdRanges = decoded.layout().rowIdRanges();
     bankedKeys =
-        decoded.positionIndexes().stream()
+        Stream.concat(
+                decoded.wholeKeyIndexes().stream().map(WholeKeyIndex::tree),
+                decoded.positionIndexes().stream())
             .filter(index -> index.hashBits() > 0)
             .findFirst()
             .map(index -> new BankedKeys(directory, index))
@@ -326,6 +329,15 @@ public final class Segment implements AutoCloseable {
     for (PositionIndex index : getHeader().positionIndexes()) {
       if (index.storedOrdinal() == storedOrdinal) {
         return index;
+      }
+    }
+    return null;
+  }
+
+  @Nullable PositionIndex findWholeKeyIndex(List<Integer> storedOrdinals) {
+    for (WholeKeyIndex index : getHeader().wholeKeyIndexes()) {
+      if (index.storedOrdinals().equals(storedOrdinals)) {
+        return index.tree();
       }
     }
     return null;

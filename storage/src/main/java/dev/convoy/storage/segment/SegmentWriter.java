@@ -90,13 +90,17 @@ public final class SegmentWriter {
             ? new PositionIndexWriter(layout, output)
                 .writeIndexes(table, rows, columns, distinctCounts)
             : List.of();
+    List<WholeKeyIndex> wholeKeyIndexes =
+        format == SegmentFormat.SECTIONED
+            ? new PositionIndexWriter(layout, output).writeWholeKeyIndexes(table, rows, distinctCounts)
+            : List.of();
     new SegmentHeader(
             describeLayout(layout, estimateDecodedBytes(rows), rowIdRanges),
             isConsecutive((LongVector) rows.getVector(valueCount).flatten(), layout),
             columns.toArray(ColumnHeader[]::new),
             inversions,
             summaries,
-            indexes)
+            indexes, wholeKeyIndexes)
         .write(format, output);
   }
 
@@ -131,7 +135,7 @@ public final class SegmentWriter {
             columns,
             List.of(),
             List.of(KeySummary.NONE),
-            List.of())
+            List.of(), List.of())
         .write(SegmentFormat.SECTIONED, output);
   }
 

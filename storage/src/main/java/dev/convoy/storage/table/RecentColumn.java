@@ -1,4 +1,5 @@
 package dev.convoy.storage.table;
+import dev.convoy.types.vector.VectorHasher;
 
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
@@ -62,7 +63,11 @@ final class RecentColumn {
 
   /** See {@link RecentKeyIndex#findRows}. */
   int @Nullable [] findKeyRows(long[] hashes) {
-    return storedRows == null ? getKeyIndex().findRows(values, hashes) : null;
+    return storedRows == null ? getKeyIndex().findRows(values.getRowCount(), this::hashRow, hashes) : null;
+  }
+
+  long hashRow(int row) {
+    return VectorHasher.hashRow(values, findIndex(row));
   }
 
   private synchronized RecentKeyIndex getKeyIndex() {

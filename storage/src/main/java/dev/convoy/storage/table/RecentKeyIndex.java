@@ -1,4 +1,5 @@
 package dev.convoy.storage.table;
+import java.util.function.IntToLongFunction;
 
 import com.google.common.primitives.Ints;
 import dev.convoy.types.vector.FlatVector;
@@ -7,7 +8,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash index over the values of a {@link RecentColumn}. A lookup first adds the rows that were
+ * A hash index over one column of the recent rows, or over their composite key. A lookup first adds the rows that were
  * appended since the last.
  */
 final class RecentKeyIndex {
@@ -22,11 +23,11 @@ final class RecentKeyIndex {
   private int rowCount;
 
   /**
-   * Returns the ascending rows of {@code values} that have one of {@code hashes}, and a few others.
+   * Returns the ascending rows, of {@code totalRowCount}, that have one of {@code hashes}, and a few others.
    * Returns null if they are many. No row may be appended meanwhile.
    */
-  synchronized int @Nullable [] findRows(FlatVector values, long[] hashes) {
-    addRows(values);
+  synchronized int @Nullable [] findRows(int totalRowCount, IntToLongFunction hashRow, long[] hashes) {
+    addRows(totalRowCount, hashRow);
     int[] rows = new int[hashes.length];
     int count = 0;
     for (long hash : hashes) {
@@ -56,18 +57,18 @@ final class RecentKeyIndex {
     return Arrays.copyOf(rows, distinctCount);
   }
 
-  private void addRows(FlatVector values) {
-    if (values.getRowCount() >= entries.length) {
+  private void addRows(int totalRowCount, IntToLongFunction hashRow) {
+    if (totalRowCount >= entries.length) {
       entries =
           Arrays.copyOf(
-              entries, Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(values.getRowCount())));
+              entries, Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(totalRowCount)));
       lastLinks = new int[entries.length];
       for (int row = 0; row < rowCount; row++) {
         linkRow(row, (int) (entries[row] >>> Integer.SIZE));
       }
     }
-    for (; rowCount < values.getRowCount(); rowCount++) {
-      linkRow(rowCount, (int) VectorHasher.hashRow(values, rowCount));
+    for (; rowCount < totalRowCount; rowCount++) {
+      linkRow(rowCount, (int) hashRow.applyAsLong(rowCount));
     }
   }
 

@@ -34,6 +34,7 @@ public final class RecentRows {
   private List<RecentColumn> columns = List.of();
   private final List<WriteStamp> insertStamps;
   private final List<@Nullable WriteStamp> deleteStamps;
+  private @Nullable RecentKeyIndex wholeKeyIndex;
 
   RecentRows(TableDescriptor table) {
     this(table, new ArrayList<>(), new ArrayList<>());
@@ -68,7 +69,7 @@ public final class RecentRows {
   }
 
   long estimateHeapBytes() {
-    long byteCount = (long) ROW_OVERHEAD_BYTES * getRowCount();
+    long byteCount = (long) ROW_OVERHEAD_BYTES * getRowCount() + (wholeKeyIndex == null ? 0 : wholeKeyIndex.estimateHeapBytes());
     for (RecentColumn column : columns) {
       byteCount += column.estimateHeapBytes();
     }
@@ -217,13 +218,7 @@ public final class RecentRows {
         return new int[0];
       }
     }
-    int[] candidates = null;
-    for (RowFilter.ColumnKeys keys : filter.listKeyHashes(getRowCount() / MIN_ROWS_PER_LOOKUP)) {
-      candidates =
-          intersectRows(
-              candidates,
-              columns.get(getColumnIndex(keys.storedOrdinal())).findKeyRows(keys.hashes()));
-    }
+    int[] candidates = findKeyRows(filter);
     for (Map.Entry<Integer, ValueSet> entry : filter.getValueSets().entrySet()) {
       int storedOrdinal = storedOrdinals[entry.getKey()];
       RecentColumn column = columns.get(getColumnIndex(storedOrdinal));
@@ -235,6 +230,31 @@ public final class RecentRows {
               : intersectRows(candidates, findRows(storedOrdinal, entry.getValue()));
     }
     return candidates == null ? IntStream.range(0, getRowCount()).toArray() : candidates;
+  }
+
+  /** Returns a superset of the rows with the keys of {@code filter}, or null for all rows. */
+  private int @Nullable [] findKeyRows(RowFilter filter) {
+    int maxKeyCount = getRowCount() / MIN_ROWS_PER_LOOKUP;
+    RowFilter.WholeKeys wholeKeys = filter.findWholeKeyHashes(maxKeyCount);
+    if (wholeKeys != null && wholeKeys.storedOrdinals().equals(table.primaryKey())) {
+      wholeKeyIndex = wholeKeyIndex == null ? new RecentKeyIndex() : wholeKeyIndex;
+      return wholeKeyIndex.findRows(getRowCount(), this::hashWholeKey, wholeKeys.hashes());
+    }
+    int[] rows = null;
+    for (RowFilter.ColumnKeys keys : filter.listKeyHashes(maxKeyCount)) {
+      rows =
+          intersectRows(
+              rows, columns.get(getColumnIndex(keys.storedOrdinal())).findKeyRows(keys.hashes()));
+    }
+    return rows;
+  }
+
+  private long hashWholeKey(int row) {
+    long hash = 0;
+    for (int ordinal : table.primaryKey()) {
+      hash = VectorHasher.combineHashes(hash, columns.get(ordinal).hashRow(row));
+    }
+    return hash;
   }
 
   /** Null stands for all rows. */

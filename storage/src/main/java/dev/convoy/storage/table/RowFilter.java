@@ -1,4 +1,5 @@
 package dev.convoy.storage.table;
+import org.jspecify.annotations.Nullable;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.ValueSet;
@@ -23,6 +24,12 @@ public interface RowFilter {
 
   /** Returns the key columns of which the scan needs at most {@code maxKeyCount} values. */
   List<ColumnKeys> listKeyHashes(int maxKeyCount);
+
+  /** The {@link VectorHasher#hashRows} hashes of the only values of a composite key that it needs. */
+  record WholeKeys(List<Integer> storedOrdinals, long[] hashes) {}
+
+  /** Returns null unless the scan needs at most {@code maxKeyCount} values of a composite key. */
+  @Nullable WholeKeys findWholeKeyHashes(int maxKeyCount);
 
   /** Returns false only if no row of the segments in {@code node} matches. */
   boolean mayMatch(SegmentIndex node);

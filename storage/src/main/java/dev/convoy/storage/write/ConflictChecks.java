@@ -127,9 +127,7 @@ final class ConflictChecks {
     List<Integer> ordinals = new ArrayList<>(descriptor.primaryKey());
     ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
     ScanFilter filter = new ScanFilter(ScanRequest.createUnfiltered(descriptor, ordinals));
-    for (int i = 0; i < keys.getColumnCount(); i++) {
-      filter.addKeyHint(i, keys.getVector(i).flatten());
-    }
+    filter.addPrimaryKeyHints(keys);
     try (BatchSource scan =
         new TableScan(filter, visibility, table.captureContents(filter, visibility), () -> {})) {
       KeyIndex index = null;
