@@ -123,6 +123,7 @@ public final class ChangeStreamBenchmark {
     int[] counts = Arrays.stream(arguments).skip(2).mapToInt(Integer::parseInt).toArray();
     try (TestShard shard = new TestShard(directory.resolve("segments"))) {
       shard.store.raiseClusterVersion(ClusterVersion.LATEST);
+      shard.store.setMarkByteLimit(Long.getLong("markLimitBytes", 5 << 20));
       new ChangeStreamBenchmark(
               shard,
               directory.resolve("segments"),
@@ -147,6 +148,7 @@ public final class ChangeStreamBenchmark {
       }
       shard.setHorizon(shard.version - (long) HORIZON_LAG_ROUNDS * BATCHES_PER_ROUND);
       long start = getCpuNanos();
+      shard.store.scheduleCompaction();
       shard.logCompaction();
       start = finishPhase(Phase.PLAN, start);
       shard.runBackgroundTasks();
@@ -174,13 +176,14 @@ public final class ChangeStreamBenchmark {
     nanosByPhase.clear();
     System.out.printf(
         Locale.ROOT,
-        "%s: us/row%s; amplification %.1f; %d segments; bytes/live row %.1f; customer scan %.0f us%n",
+        "%s: us/row%s; amplification %.1f; %d segments; bytes/live row %.1f; customer scan %.0f us; write heap %.1f MB%n",
         label,
         phases,
         amplification,
         segmentDirectory.toFile().list().length,
         (double) shard.store.getStoredBytes() / (rowCount - deletedNumbers.cardinality()),
-        measureCustomerScanMicros());
+        measureCustomerScanMicros(),
+        shard.store.estimateWriteHeapBytes() / 1e6);
   }
 
   /** Returns the median time to read 30 days of one key of the second index. */

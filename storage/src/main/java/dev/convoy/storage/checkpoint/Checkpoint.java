@@ -231,7 +231,7 @@ public final class Checkpoint implements AutoCloseable {
             segmentId,
             versions == null ? null : versions.checksum(),
             encodePositions(marks.positions()),
-            marks.quantiles()));
+            marks.histogram()));
     return versions == null
         ? Optional.empty()
         : Optional.of(

@@ -1,4 +1,5 @@
 package dev.convoy.storage.checkpoint;
+import dev.convoy.storage.table.VersionHistogram;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
@@ -104,7 +105,7 @@ public sealed interface ManifestEntry {
    * @param positions as in a {@link MarkLayer}
    */
   @Tag("SpilledMarks")
-  record SpilledMarks(long segmentId, @Nullable String checksum, byte[] positions, long[] quantiles)
+  record SpilledMarks(long segmentId, @Nullable String checksum, byte[] positions, VersionHistogram histogram)
       implements ManifestEntry {}
 
   /** {@code positions} has the portable format of Roaring bitmaps. */

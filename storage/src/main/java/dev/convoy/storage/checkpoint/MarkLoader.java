@@ -49,7 +49,7 @@ final class MarkLoader {
   void linkFile(ManifestEntry.SpilledMarks entry) {
     filesBySegmentId.put(
         entry.segmentId(),
-        new MarkFile(decodePositions(entry.positions()), entry.quantiles(), linkVersions(entry)));
+        new MarkFile(decodePositions(entry.positions()), entry.histogram(), linkVersions(entry)));
   }
 
   /** Returns null for a corrupt file that no peer can replace: new snapshots do not need it. */

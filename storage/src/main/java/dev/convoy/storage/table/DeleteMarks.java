@@ -306,7 +306,7 @@ public final class DeleteMarks {
    */
   int estimateMarksThrough(long version) {
     return countHeapMarks(DeleteFilter.selectThrough(version))
-        + (file == null ? 0 : file.estimateMarksThrough(version));
+        + (file == null ? 0 : file.histogram().estimateCountThrough(version));
   }
 
   private int countHeapMarks(DeleteFilter filter) {

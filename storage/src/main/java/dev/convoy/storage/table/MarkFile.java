@@ -23,12 +23,9 @@ import org.roaringbitmap.RoaringBitmap;
  * only for a filter that includes some of the versions and excludes others, so not for a new
  * snapshot or a conflict check. Each replica chooses by itself which marks it stores so.
  *
- * @param quantiles {@link #INTERVAL_COUNT} + 1 of the sorted versions at equal distances, from the
- *     smallest to the largest
  * @param versions null if the file is lost, on a replica without peers
  */
-public record MarkFile(RoaringBitmap positions, long[] quantiles, @Nullable Versions versions) {
-  private static final int INTERVAL_COUNT = 16;
+public record MarkFile(RoaringBitmap positions, VersionHistogram histogram, @Nullable Versions versions) {
   private static final int OVERHEAD_BYTES = 384;
 
   /** A segment without table columns. It has the version of each mark, by ascending position. */
@@ -38,36 +35,34 @@ public record MarkFile(RoaringBitmap positions, long[] quantiles, @Nullable Vers
    * Writes the marks of an array that has a commit version or 0 at each position, and not only 0.
    */
   static MarkFile write(long[] versionsByPosition, SegmentFiles files) {
-    RoaringBitmap positions = new RoaringBitmap();
-    LongVector versions = new LongVector(SqlType.BIGINT);
-    for (int position = 0; position < versionsByPosition.length; position++) {
-      if (versionsByPosition[position] != 0) {
-        positions.add(position);
-        versions.appendLong(versionsByPosition[position]);
-      }
+    int[] marked = new int[versionsByPosition.length];
+    int count = 0;
+    for (int position = 0; position < marked.length; position++) {
+      marked[count] = position;
+      count += versionsByPosition[position] == 0 ? 0 : 1;
     }
+    LongVector versions = new LongVector(SqlType.BIGINT);
+    versions.reset(count);
+    long[] values = versions.getValues();
+    for (int row = 0; row < count; row++) {
+      values[row] = versionsByPosition[marked[row]];
+    }
+    RoaringBitmap positions = new RoaringBitmap();
+    positions.addN(marked, 0, count);
     positions.runOptimize();
     positions.trim();
-    long[] sorted = Arrays.copyOf(versions.getValues(), versions.getRowCount());
-    Arrays.sort(sorted);
-    long[] quantiles = new long[INTERVAL_COUNT + 1];
-    Arrays.setAll(quantiles, index -> sorted[getQuantileRank(index, sorted.length)]);
     ByteWriter bytes = new ByteWriter();
     SegmentWriter.writeVersions(versions, bytes);
     return new MarkFile(
         positions,
-        quantiles,
+        VersionHistogram.compute(values, count),
         new Versions(
             files.create(bytes.getBuffer(), bytes.getSize()),
             SegmentFiles.computeChecksum(bytes.getBuffer(), bytes.getSize())));
   }
 
-  private static int getQuantileRank(int index, int markCount) {
-    return (int) ((markCount - 1L) * index / INTERVAL_COUNT);
-  }
-
   public long getMaxVersion() {
-    return quantiles[INTERVAL_COUNT];
+    return histogram.maximum();
   }
 
   long estimateHeapBytes() {
@@ -84,30 +79,18 @@ public record MarkFile(RoaringBitmap positions, long[] quantiles, @Nullable Vers
       throw new SqlException(
           SqlState.DATA_CORRUPTED,
           "the file with the deletes of versions %d to %d is corrupt"
-              .formatted(quantiles[0], getMaxVersion()));
+              .formatted(histogram.minimum(), getMaxVersion()));
     }
     return versions.segment();
   }
 
   private boolean isIncluded(DeleteFilter filter) {
-    return filter.includesVersion(quantiles[0]) && filter.includesVersion(getMaxVersion());
+    return filter.includesVersion(histogram.minimum()) && filter.includesVersion(getMaxVersion());
   }
 
   private boolean isExcluded(DeleteFilter filter) {
     return filter.afterVersion() >= Math.min(getMaxVersion(), filter.throughVersion())
-        || filter.throughVersion() < quantiles[0];
-  }
-
-  /**
-   * Returns a lower bound of the number of marks through {@code version}, without a read. It is the
-   * number of all marks exactly if all are included.
-   */
-  int estimateMarksThrough(long version) {
-    int index = INTERVAL_COUNT;
-    while (index >= 0 && quantiles[index] > version) {
-      index--;
-    }
-    return index < 0 ? 0 : getQuantileRank(index, positions.getCardinality()) + 1;
+        || filter.throughVersion() < histogram.minimum();
   }
 
   int countMarks(DeleteFilter filter) {
