@@ -49,8 +49,10 @@
 - [Audit of apply, flush, merge and checkpoint](storage/apply_audit.md)
 - [Cached blocks, delete marks and dense keys](storage/cached_blocks_and_dense_keys.md)
 - [Patches to single columns, against deletes and inserts](storage/column_patches.md)
+- [Searching a composite key as a whole](storage/composite_keys.md)
 - [Delete marks and compaction under a stream of updates](storage/compaction_under_updates.md)
 - [Summaries under a stream of deletes](storage/corrected_summaries.md)
+- [An old snapshot costs disk, and is ended before the disk is full](storage/delete_marks_on_disk.md)
 - [Freeze the old shard formats, and log the cluster version on each shard](storage/frozen_shard_formats.md)
 - [Writing and building indexes](storage/index_maintenance.md)
 - [Position indexes: a change by key costs a lookup](storage/position_indexes.md)

@@ -34,7 +34,7 @@ Rules for later work:
 
 ## How each piece fits
 
-Only the frame is built here. The table is the agreement.
+The first two rows are built: see [delete marks on disk](delete_marks_on_disk.md) and [composite keys](composite_keys.md). For the others, only the frame exists, and the table is the agreement.
 
 | Work | Where it goes | Why |
 |---|---|---|

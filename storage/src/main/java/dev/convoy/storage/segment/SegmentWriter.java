@@ -123,7 +123,7 @@ public final class SegmentWriter {
     rowIds.reset(rowCount);
     ColumnWriter writer = new ColumnWriter(layout, true, output);
     ColumnHeader[] columns = {
-      writer.writeColumn(rowIds, ColumnWriter.Role.ROW_ID),
+      writer.writeColumn(rowIds, ColumnWriter.Role.VERSION),
       writer.writeColumn(versions, ColumnWriter.Role.VERSION)
     };
     new SegmentHeader(
