@@ -1,6 +1,4 @@
 package dev.convoy.storage;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 import static dev.convoy.storage.TestShard.assertSameRows;
 import static dev.convoy.storage.TestShard.createBatch;
@@ -27,7 +25,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,19 +45,29 @@ class CompositeKeyTest {
   /** The columns are the row's number, its number within its tenant, the tenant and a revision. */
   private static TableDescriptor describeTable(KeyKind kind) {
     return createTable(
-        List.of(2, 1), List.of(3, 0), SqlType.BIGINT, SqlType.INTEGER, kind.getType(), SqlType.BIGINT);
+        List.of(2, 1),
+        List.of(3, 0),
+        SqlType.BIGINT,
+        SqlType.INTEGER,
+        kind.getType(),
+        SqlType.BIGINT);
   }
 
   /** The stored order follows neither key column. */
   private static List<Object> createKeyedRow(KeyKind kind, int number, long revision) {
     long keyNumber = number * 7919L % ROW_COUNT;
     return createRow(
-        (long) number, keyNumber / TENANT_COUNT, kind.createKey(keyNumber % TENANT_COUNT), revision);
+        (long) number,
+        keyNumber / TENANT_COUNT,
+        kind.createKey(keyNumber % TENANT_COUNT),
+        revision);
   }
 
   private static ScanRequest createLookup(TableDescriptor table, List<List<Object>> rows) {
     return ScanRequest.createKeyLookup(
-        table, ALL_ORDINALS, createBatch(table.getColumnTypes(), rows).selectColumns(new int[] {2, 1}));
+        table,
+        ALL_ORDINALS,
+        createBatch(table.getColumnTypes(), rows).selectColumns(new int[] {2, 1}));
   }
 
   private TestShard createShard(ClusterVersion version) {
@@ -86,11 +96,15 @@ class CompositeKeyTest {
         List<List<Object>> newRows =
             IntStream.of(numbers).mapToObj(n -> createKeyedRow(kind, n, ++revisions[n])).toList();
         Map<Object, Long> rowIdsByNumber = shard.readRowIds(table);
-        long[] rowIds = IntStream.of(numbers).mapToLong(n -> rowIdsByNumber.get((long) n)).toArray();
+        long[] rowIds =
+            IntStream.of(numbers).mapToLong(n -> rowIdsByNumber.get((long) n)).toArray();
 
         TransactionId rejected = shard.begin();
         List<Object> duplicate = newRows.getLast();
-        assertThat(shard.prepare(rejected, table, newRows, Arrays.copyOf(rowIds, keyCount - 1)).toString())
+        assertThat(
+                shard
+                    .prepare(rejected, table, newRows, Arrays.copyOf(rowIds, keyCount - 1))
+                    .toString())
             .contains("(" + duplicate.get(2) + ", " + duplicate.get(1) + ") already exists");
         shard.abort(rejected);
         shard.setHorizon(shard.version);
@@ -107,7 +121,8 @@ class CompositeKeyTest {
   /** A lookup may return further rows, but not another version of a requested one. */
   private static void assertIncludesRows(List<List<Object>> actual, List<List<Object>> expected) {
     Set<Object> numbers = expected.stream().map(List::getFirst).collect(Collectors.toSet());
-    assertSameRows(actual.stream().filter(row -> numbers.contains(row.getFirst())).toList(), expected);
+    assertSameRows(
+        actual.stream().filter(row -> numbers.contains(row.getFirst())).toList(), expected);
   }
 
   @ParameterizedTest
@@ -120,7 +135,8 @@ class CompositeKeyTest {
       for (int start = ROW_COUNT - 4000; start < ROW_COUNT; start += 400) {
         shard.write(table, rows.subList(start, start + 400));
       }
-      List<List<Object>> expected = new Random(1).ints(0, ROW_COUNT).distinct().limit(200).mapToObj(rows::get).toList();
+      List<List<Object>> expected =
+          new Random(1).ints(0, ROW_COUNT).distinct().limit(200).mapToObj(rows::get).toList();
       List<List<Object>> actual = shard.scan(createLookup(table, expected));
       assertIncludesRows(actual, expected);
       // The values of the two columns have about 18,000 combinations.
@@ -142,19 +158,27 @@ class CompositeKeyTest {
               table,
               columns ->
                   Expressions.createConjunction(
-                      List.of(createInList(columns.get(1), numbers), createInList(columns.get(2), tenants))));
+                      List.of(
+                          createInList(columns.get(1), numbers),
+                          createInList(columns.get(2), tenants))));
       AtomicInteger blockCount = new AtomicInteger();
       assertSameRows(
           readRows(
-              shard.store.createReader(new ReadSnapshot(shard.version, List.of())).scan(request, blockCount::incrementAndGet)),
-          rows.stream().filter(row -> numbers.contains(row.get(1)) && tenants.contains(row.get(2))).toList());
+              shard
+                  .store
+                  .createReader(new ReadSnapshot(shard.version, List.of()))
+                  .scan(request, blockCount::incrementAndGet)),
+          rows.stream()
+              .filter(row -> numbers.contains(row.get(1)) && tenants.contains(row.get(2)))
+              .toList());
       // The table has 30 blocks.
       assertThat(blockCount).hasValueBetween(1, 6);
     }
   }
 
   private static Expression createInList(Column column, List<Object> values) {
-    return new InList(column, values.stream().map(value -> new Constant(column.type(), value)).toList());
+    return new InList(
+        column, values.stream().map(value -> new Constant(column.type(), value)).toList());
   }
 
   @Test
@@ -169,9 +193,11 @@ class CompositeKeyTest {
       }
       Random random = new Random(1);
       for (int round = 0; round < 50; round++) {
-        List<List<Object>> expected = random.ints(0, ROW_COUNT).distinct().limit(100).mapToObj(rows::get).toList();
+        List<List<Object>> expected =
+            random.ints(0, ROW_COUNT).distinct().limit(100).mapToObj(rows::get).toList();
         assertIncludesRows(shard.scan(createLookup(table, expected)), expected);
-        assertThat(shard.prepare(shard.begin(), table, expected.subList(0, 1)).toString()).contains("already exists");
+        assertThat(shard.prepare(shard.begin(), table, expected.subList(0, 1)).toString())
+            .contains("already exists");
       }
       assertThat(KeyBank.getTotalBytes()).isGreaterThan(initialBytes);
     }

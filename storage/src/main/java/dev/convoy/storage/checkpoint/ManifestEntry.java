@@ -1,9 +1,9 @@
 package dev.convoy.storage.checkpoint;
-import dev.convoy.storage.table.VersionHistogram;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.table.VersionHistogram;
 import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.PreservedRows;
 import dev.convoy.storage.write.RejectedWrite;
@@ -105,7 +105,8 @@ public sealed interface ManifestEntry {
    * @param positions as in a {@link MarkLayer}
    */
   @Tag("SpilledMarks")
-  record SpilledMarks(long segmentId, @Nullable String checksum, byte[] positions, VersionHistogram histogram)
+  record SpilledMarks(
+      long segmentId, @Nullable String checksum, byte[] positions, VersionHistogram histogram)
       implements ManifestEntry {}
 
   /** {@code positions} has the portable format of Roaring bitmaps. */

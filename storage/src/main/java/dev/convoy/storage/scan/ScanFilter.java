@@ -179,8 +179,8 @@ public final class ScanFilter implements RowFilter {
   }
 
   /**
-   * Says that only the rows with {@code keys} are needed. The request starts with the columns of the
-   * primary key.
+   * Says that only the rows with {@code keys} are needed. The request starts with the columns of
+   * the primary key.
    */
   public void addPrimaryKeyHints(Batch keys) {
     for (int i = 0; i < keys.getColumnCount(); i++) {

@@ -1,5 +1,4 @@
 package dev.convoy.storage.scan;
-import org.jspecify.annotations.Nullable;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
@@ -14,6 +13,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.KeyFilter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan. {@code columns[i]} is the table column {@code ordinals[i]}, which may be {@link
@@ -80,8 +80,8 @@ public record ScanRequest(
 
   /**
    * Returns a scan of the columns at {@code ordinals}, for the rows with {@code primaryKeys}, which
-   * have the types of the key's columns. Of a composite key, it may also return a few other combinations
-   * of the given values.
+   * have the types of the key's columns. Of a composite key, it may also return a few other
+   * combinations of the given values.
    */
   public static ScanRequest createKeyLookup(
       TableDescriptor table, List<Integer> ordinals, Batch primaryKeys) {

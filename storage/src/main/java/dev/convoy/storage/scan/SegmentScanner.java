@@ -122,7 +122,8 @@ final class SegmentScanner {
       return false;
     }
     WholeKeyHint wholeKeys = filter.getWholeKeyHint();
-    int[] found = wholeKeys == null ? null : wholeKeys.findPositions(candidate.segment(), indexReader);
+    int[] found =
+        wholeKeys == null ? null : wholeKeys.findPositions(candidate.segment(), indexReader);
     if (found != null) {
       return keepMatches(candidate.segment(), new Matches(found, null));
     }

@@ -35,8 +35,8 @@ final class WholeKeyHint {
   }
 
   /**
-   * Returns the hint for all combinations of the keys in {@code hints}, or null if they are too many
-   * or a column of the primary key has none.
+   * Returns the hint for all combinations of the keys in {@code hints}, or null if they are too
+   * many or a column of the primary key has none.
    */
   static @Nullable WholeKeyHint combineHints(ScanRequest request, List<KeyHint> hints) {
     TableDescriptor table = request.table();
@@ -83,7 +83,8 @@ final class WholeKeyHint {
   }
 
   RowFilter.WholeKeys getHashes() {
-    return new RowFilter.WholeKeys(storedOrdinals, Arrays.copyOf(hashes.getValues(), getKeyCount()));
+    return new RowFilter.WholeKeys(
+        storedOrdinals, Arrays.copyOf(hashes.getValues(), getKeyCount()));
   }
 
   /** See {@link PositionIndexReader#findPositions}. */

@@ -1,10 +1,10 @@
 package dev.convoy.storage.segment;
-import java.util.List;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.vector.LongVector;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package dev.convoy.storage.segment;
-import com.google.common.primitives.Ints;
 
+import com.google.common.primitives.Ints;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.RowIds;
 import dev.convoy.types.SqlType;

@@ -1,15 +1,15 @@
 package dev.convoy.storage.segment;
-import java.util.stream.IntStream;
-import dev.convoy.types.vector.Batch;
 
 import com.google.common.primitives.Longs;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Non-NULL keys to look up in many segments. They are sorted on first use. Not thread-safe. */

@@ -21,7 +21,7 @@ record SegmentHeader(
     List<Inversions> inversions,
     List<KeySummary> summaries,
     List<PositionIndex> positionIndexes,
- List<WholeKeyIndex> wholeKeyIndexes) {
+    List<WholeKeyIndex> wholeKeyIndexes) {
   /** {@code blockStarts} has the first position of each block, and then the row count. */
   record Layout(
       long decodedByteCount,
@@ -112,7 +112,8 @@ record SegmentHeader(
         output);
     HeaderSections.writeSection(
         Kind.POSITION_INDEXES, positionIndexes, PositionIndex::write, output);
-    HeaderSections.writeSection(Kind.WHOLE_KEY_INDEXES, wholeKeyIndexes, WholeKeyIndex::write, output);
+    HeaderSections.writeSection(
+        Kind.WHOLE_KEY_INDEXES, wholeKeyIndexes, WholeKeyIndex::write, output);
   }
 
   static SegmentHeader decode(int formatVersion, byte[] bytes) {
@@ -133,6 +134,6 @@ record SegmentHeader(
             keySummaries.isEmpty() ? List.of(KeySummary.NONE) : keySummaries,
             sections.readEntries(Kind.SUBKEY_SUMMARIES, KeySummary::readSubkeyHeader)),
         sections.readEntries(Kind.POSITION_INDEXES, PositionIndex::read),
- sections.readEntries(Kind.WHOLE_KEY_INDEXES, WholeKeyIndex::read));
+        sections.readEntries(Kind.WHOLE_KEY_INDEXES, WholeKeyIndex::read));
   }
 }

@@ -92,7 +92,8 @@ public final class SegmentWriter {
             : List.of();
     List<WholeKeyIndex> wholeKeyIndexes =
         format == SegmentFormat.SECTIONED
-            ? new PositionIndexWriter(layout, output).writeWholeKeyIndexes(table, rows, distinctCounts)
+            ? new PositionIndexWriter(layout, output)
+                .writeWholeKeyIndexes(table, rows, distinctCounts)
             : List.of();
     new SegmentHeader(
             describeLayout(layout, estimateDecodedBytes(rows), rowIdRanges),
@@ -100,7 +101,8 @@ public final class SegmentWriter {
             columns.toArray(ColumnHeader[]::new),
             inversions,
             summaries,
-            indexes, wholeKeyIndexes)
+            indexes,
+            wholeKeyIndexes)
         .write(format, output);
   }
 
@@ -135,7 +137,8 @@ public final class SegmentWriter {
             columns,
             List.of(),
             List.of(KeySummary.NONE),
-            List.of(), List.of())
+            List.of(),
+            List.of())
         .write(SegmentFormat.SECTIONED, output);
   }
 

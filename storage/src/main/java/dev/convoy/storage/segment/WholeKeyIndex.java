@@ -1,11 +1,7 @@
 package dev.convoy.storage.segment;
 
-import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.VectorHasher;
 import java.util.List;
 import java.util.stream.IntStream;
 

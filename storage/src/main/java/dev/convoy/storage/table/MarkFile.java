@@ -12,7 +12,6 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param versions null if the file is lost, on a replica without peers
  */
-public record MarkFile(RoaringBitmap positions, VersionHistogram histogram, @Nullable Versions versions) {
+public record MarkFile(
+    RoaringBitmap positions, VersionHistogram histogram, @Nullable Versions versions) {
   private static final int OVERHEAD_BYTES = 384;
 
   /** A segment without table columns. It has the version of each mark, by ascending position. */

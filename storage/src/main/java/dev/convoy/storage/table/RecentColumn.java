@@ -1,5 +1,4 @@
 package dev.convoy.storage.table;
-import dev.convoy.types.vector.VectorHasher;
 
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
@@ -7,6 +6,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
+import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,9 @@ final class RecentColumn {
 
   /** See {@link RecentKeyIndex#findRows}. */
   int @Nullable [] findKeyRows(long[] hashes) {
-    return storedRows == null ? getKeyIndex().findRows(values.getRowCount(), this::hashRow, hashes) : null;
+    return storedRows == null
+        ? getKeyIndex().findRows(values.getRowCount(), this::hashRow, hashes)
+        : null;
   }
 
   long hashRow(int row) {

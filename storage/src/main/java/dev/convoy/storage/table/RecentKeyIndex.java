@@ -1,15 +1,13 @@
 package dev.convoy.storage.table;
-import java.util.function.IntToLongFunction;
 
 import com.google.common.primitives.Ints;
-import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash index over one column of the recent rows, or over their composite key. A lookup first adds the rows that were
- * appended since the last.
+ * A hash index over one column of the recent rows, or over their composite key. A lookup first adds
+ * the rows that were appended since the last.
  */
 final class RecentKeyIndex {
   private static final int MIN_CAPACITY = 64;
@@ -23,10 +21,11 @@ final class RecentKeyIndex {
   private int rowCount;
 
   /**
-   * Returns the ascending rows, of {@code totalRowCount}, that have one of {@code hashes}, and a few others.
-   * Returns null if they are many. No row may be appended meanwhile.
+   * Returns the ascending rows, of {@code totalRowCount}, that have one of {@code hashes}, and a
+   * few others. Returns null if they are many. No row may be appended meanwhile.
    */
-  synchronized int @Nullable [] findRows(int totalRowCount, IntToLongFunction hashRow, long[] hashes) {
+  synchronized int @Nullable [] findRows(
+      int totalRowCount, IntToLongFunction hashRow, long[] hashes) {
     addRows(totalRowCount, hashRow);
     int[] rows = new int[hashes.length];
     int count = 0;
@@ -60,8 +59,7 @@ final class RecentKeyIndex {
   private void addRows(int totalRowCount, IntToLongFunction hashRow) {
     if (totalRowCount >= entries.length) {
       entries =
-          Arrays.copyOf(
-              entries, Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(totalRowCount)));
+          Arrays.copyOf(entries, Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(totalRowCount)));
       lastLinks = new int[entries.length];
       for (int row = 0; row < rowCount; row++) {
         linkRow(row, (int) (entries[row] >>> Integer.SIZE));

@@ -69,7 +69,9 @@ public final class RecentRows {
   }
 
   long estimateHeapBytes() {
-    long byteCount = (long) ROW_OVERHEAD_BYTES * getRowCount() + (wholeKeyIndex == null ? 0 : wholeKeyIndex.estimateHeapBytes());
+    long byteCount =
+        (long) ROW_OVERHEAD_BYTES * getRowCount()
+            + (wholeKeyIndex == null ? 0 : wholeKeyIndex.estimateHeapBytes());
     for (RecentColumn column : columns) {
       byteCount += column.estimateHeapBytes();
     }

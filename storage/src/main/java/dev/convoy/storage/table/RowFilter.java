@@ -1,11 +1,11 @@
 package dev.convoy.storage.table;
-import org.jspecify.annotations.Nullable;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a table needs to know of a scan to capture its contents. A <em>column index</em> is an index
@@ -25,7 +25,9 @@ public interface RowFilter {
   /** Returns the key columns of which the scan needs at most {@code maxKeyCount} values. */
   List<ColumnKeys> listKeyHashes(int maxKeyCount);
 
-  /** The {@link VectorHasher#hashRows} hashes of the only values of a composite key that it needs. */
+  /**
+   * The {@link VectorHasher#hashRows} hashes of the only values of a composite key that it needs.
+   */
   record WholeKeys(List<Integer> storedOrdinals, long[] hashes) {}
 
   /** Returns null unless the scan needs at most {@code maxKeyCount} values of a composite key. */

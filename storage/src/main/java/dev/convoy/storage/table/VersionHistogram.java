@@ -5,8 +5,8 @@ import dev.convoy.types.Tag;
 /**
  * The distribution of the versions in a {@link MarkFile}, so that planning reads no file.
  *
- * @param cumulativeCounts the number of versions up to the end of each interval. The intervals start
- *     at {@code minimum}, and their length is a power of two.
+ * @param cumulativeCounts the number of versions up to the end of each interval. The intervals
+ *     start at {@code minimum}, and their length is a power of two.
  */
 @Tag("VersionHistogram")
 public record VersionHistogram(long minimum, long maximum, int[] cumulativeCounts) {
@@ -36,8 +36,8 @@ public record VersionHistogram(long minimum, long maximum, int[] cumulativeCount
   }
 
   /**
-   * Returns a lower bound of the number of versions through {@code version}. It is the number of all
-   * exactly if all are included.
+   * Returns a lower bound of the number of versions through {@code version}. It is the number of
+   * all exactly if all are included.
    */
   int estimateCountThrough(long version) {
     if (version >= maximum) {

@@ -14,7 +14,8 @@ class VersionHistogramTest {
   void neverExceedsCountAndLagsByAtMostOneInterval(long range) {
     long[] versions = new Random(range).longs(500, 100, 100 + range).toArray();
     VersionHistogram histogram = VersionHistogram.compute(versions, versions.length);
-    for (long version : LongStream.of(versions).flatMap(v -> LongStream.of(0, v - 1, v)).toArray()) {
+    for (long version :
+        LongStream.of(versions).flatMap(v -> LongStream.of(0, v - 1, v)).toArray()) {
       assertThat((long) histogram.estimateCountThrough(version))
           .isBetween(countThrough(versions, version - range / 16), countThrough(versions, version));
     }
