@@ -21,6 +21,7 @@ import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ObjectNames;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
@@ -86,7 +87,7 @@ public final class PreparedWrite {
       Map<Expression, Column> columnsByArgument = new LinkedHashMap<>();
       Function<Expression, @Nullable Column> replacer =
           node -> {
-            if (node.type().hasObjectNames() || node.type().getScalarType().equals(SqlType.NAME)) {
+            if (node.type().hasObjectNames() || node.type().getScalarType().kind() == TypeKind.NAME) {
               isReusable.set(false);
             }
             return isArgument(node)
