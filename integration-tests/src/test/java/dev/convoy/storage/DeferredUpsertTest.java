@@ -361,14 +361,16 @@ final class DeferredUpsertTest {
   @Test
   void holdsAStatementOfTenThousandRows() throws SQLException {
     client.execute("BEGIN");
-    client.execute("INSERT INTO parcels SELECT id, 'new', id, md5(id::text) FROM generate_series(1, 10000) id ON CONFLICT (id) DO UPDATE SET status = excluded.status");
+    client.execute(
+        "INSERT INTO parcels SELECT id, 'new', id, md5(id::text) FROM generate_series(1, 10000) id ON CONFLICT (id) DO UPDATE SET status = excluded.status");
     other.execute("UPDATE parcels SET weight = -1 WHERE id = 5");
     client.execute("COMMIT");
 
     assertThat(other.queryValue(COUNT_NEW + " AND weight > 0")).isEqualTo("9999");
   }
 
-  @Test void flushesAFullBuffer() throws SQLException {
+  @Test
+  void flushesAFullBuffer() throws SQLException {
     client.execute("BEGIN");
     for (int firstId = 1; firstId < 4000; firstId += 500) {
       client.execute(

@@ -35,7 +35,9 @@ class WriteThrottleTest {
       client.execute("BEGIN; " + createInsert(-BATCH_SIZE) + "; DELETE FROM events WHERE id < 0");
       client.execute("SAVEPOINT before_insert; SET LOCAL statement_timeout = '300ms'");
       // Too many keys for the write buffer.
-client.assertFails("57014", "INSERT INTO events SELECT id, md5(id::text) FROM generate_series(-3000, -501) AS id");
+      client.assertFails(
+          "57014",
+          "INSERT INTO events SELECT id, md5(id::text) FROM generate_series(-3000, -501) AS id");
       client.execute("ROLLBACK TO before_insert");
       client.execute("COMMIT");
 

@@ -31,7 +31,7 @@ public final class CostMeter {
 
   private static final int REPETITION_COUNT = 5;
   private static final int BATCH_SIZE = 100;
-private static final int FIRST_DELETED_ID = 500;
+  private static final int FIRST_DELETED_ID = 500;
   private static final int DATA_NODE_COUNT = 6;
   private static final int SHARD_COUNT = 6;
 
@@ -46,7 +46,7 @@ private static final int FIRST_DELETED_ID = 500;
 
   private final World world = new World(1, 0);
   private Connection connection;
-private int lastDeletedId = FIRST_DELETED_ID;
+  private int lastDeletedId = FIRST_DELETED_ID;
 
   private interface Transaction {
     void run() throws SQLException;
@@ -93,11 +93,9 @@ private int lastDeletedId = FIRST_DELETED_ID;
     execute(
         "CREATE TABLE t (id bigint PRIMARY KEY, amount bigint NOT NULL)",
         "CREATE INDEX ON t (amount) INCLUDE (id)",
-        
-"CREATE TABLE events (id bigint)",
+        "CREATE TABLE events (id bigint)",
         "INSERT INTO t SELECT i, i FROM generate_series(1, 1000) i",
-        
-"ANALYZE");
+        "ANALYZE");
     Thread.sleep(SETTLING_TIME);
     Cost idleCost = measureCost(() -> {});
     for (Map.Entry<String, Transaction> form : listForms().entrySet()) {
@@ -145,11 +143,11 @@ private int lastDeletedId = FIRST_DELETED_ID;
         () -> execute("BEGIN", UPSERT.formatted(rows, "excluded.amount"), "COMMIT"));
     forms.put("upsert batch", () -> executeBatch(UPSERT.formatted("(?, 1)", "excluded.amount")));
     forms.put("update batch", () -> executeBatch(increment + "= ?"));
-    
-forms.put("merge",  () -> execute(merge));
+
+    forms.put("merge", () -> execute(merge));
     forms.put("update of a range", () -> execute(increment + "<= " + BATCH_SIZE));
     forms.put("mixed batch", this::executeMixedBatch);
-return forms;
+    return forms;
   }
 
   private Cost measureCost(Transaction transaction) throws InterruptedException, SQLException {
@@ -175,19 +173,23 @@ return forms;
     }
   }
 
-private void executeBatch(String sql) throws SQLException {
+  private void executeBatch(String sql) throws SQLException {
     execute("BEGIN");
     executeBatch(sql, 1, BATCH_SIZE);
     execute("COMMIT");
   }
 
-  /** The batch of the live load. The driver splits its first upsert in two. The first run creates the second table, whose compactions would add messages to the other forms. */
+  /**
+   * The batch of the live load. The driver splits its first upsert in two. The first run creates
+   * the second table, whose compactions would add messages to the other forms.
+   */
   private void executeMixedBatch() throws SQLException {
     String upsert = UPSERT.formatted("(?, " + lastDeletedId + ")", "excluded.amount");
     if (lastDeletedId == FIRST_DELETED_ID) {
       execute("CREATE TABLE u (LIKE t INCLUDING ALL)", "INSERT INTO u TABLE t");
     }
-    execute("BEGIN"); executeBatch(upsert, 1, 380);
+    execute("BEGIN");
+    executeBatch(upsert, 1, 380);
     executeBatch("DELETE FROM t WHERE id = ?", lastDeletedId + 1, 20);
     executeBatch(upsert.replace("INTO t", "INTO u"), 1, 95);
     executeBatch("DELETE FROM u WHERE id = ?", lastDeletedId + 1, 5);

@@ -25,9 +25,9 @@ class TransactionCostTest {
           new Bound("upsert in a block", 8, 85),
           new Bound("upsert batch", 8, 85),
           new Bound("update batch", 8, 85),
-          
-new Bound("merge", 8, 85),
-          new Bound("update of a range", 11, 100), new Bound("mixed batch", 10, 300));
+          new Bound("merge", 8, 85),
+          new Bound("update of a range", 11, 100),
+          new Bound("mixed batch", 10, 300));
 
   private record Bound(String form, int roundTripCount, int messageCount) {}
 

@@ -87,7 +87,8 @@ public final class PreparedWrite {
       Map<Expression, Column> columnsByArgument = new LinkedHashMap<>();
       Function<Expression, @Nullable Column> replacer =
           node -> {
-            if (node.type().hasObjectNames() || node.type().getScalarType().kind() == TypeKind.NAME) {
+            if (node.type().hasObjectNames()
+                || node.type().getScalarType().kind() == TypeKind.NAME) {
               isReusable.set(false);
             }
             return isArgument(node)

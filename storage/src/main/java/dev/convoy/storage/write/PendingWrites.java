@@ -38,9 +38,7 @@ public record PendingWrites(TableDescriptor table, Predicate<TransactionId> isUn
     List<Integer> ordinals = new ArrayList<>(table.primaryKey());
     ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
     ScanFilter filter = new ScanFilter(ScanRequest.createUnfiltered(table, ordinals));
-    for (int i = 0; keys != null && i < keys.getColumnCount(); i++) {
-      filter.addKeyHint(i, keys.getVector(i).flatten());
-    }
+    if (keys != null) { filter.addPrimaryKeyHints(keys); }
     long last = WriteStamp.PENDING;
     Visibility visibility =
         selectsDeletes
