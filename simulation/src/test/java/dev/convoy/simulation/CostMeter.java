@@ -43,7 +43,7 @@ public final class CostMeter {
   private static final String UPSERT =
       "INSERT INTO t VALUES %s ON CONFLICT (id) DO UPDATE SET amount = %s";
 
-  private final World world = new World(1, 0);
+  private final World world = new World(1);
   private Connection connection;
 
   private interface Transaction {

@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
   private static final long MAX_FAULT_MILLIS = 20_000;
+  private static final long MAX_LEADER_CHANGE_MILLIS = 500;
 
   private enum Fault {
     KILL,
@@ -27,6 +28,10 @@ final class FaultInjector {
     BLOCK_OUTPUT,
     BLOCK_INPUT,
     CUT_LINK,
+    /** Leaves the node connected to one peer, which can then still reach its deposed leaders. */
+    ISOLATE_WITH_BRIDGE,
+    CUT_RANDOM_LINKS,
+    DEPOSE_LEADERS,
     RESET_CONNECTIONS,
     STALL_CONNECTIONS,
     SLOW_DISK,
@@ -88,6 +93,23 @@ final class FaultInjector {
     round.setExtended(false);
   }
 
+  /** Transfers leaderships until {@code round} is over. That is no fault, and excuses no error. */
+  void moveLeaders(Round round) throws InterruptedException {
+    while (!round.isOver()) {
+      Thread.sleep(Duration.ofMillis(random.nextLong(MAX_LEADER_CHANGE_MILLIS)));
+      nodes.visitLeaders(
+          drawElement(random, nodes.listNodeIds()),
+          (groupId, leader) -> {
+            List<Integer> peerIds = leader.listReachablePeerIds();
+            if (!peerIds.isEmpty() && random.nextBoolean()) {
+              int peerId = drawElement(random, peerIds);
+              log.add("transferring group %d to node %d".formatted(groupId, peerId));
+              leader.transferLeadership(peerId);
+            }
+          });
+    }
+  }
+
   private void injectFault(Fault fault, int nodeId, Duration duration) throws InterruptedException {
     int peerId = nodeId % nodes.listNodeIds().size() + 1;
     log.add("fault %s of node %d for %d ms".formatted(fault, nodeId, duration.toMillis()));
@@ -117,6 +139,25 @@ final class FaultInjector {
           partition(
               duration,
               (from, to) -> (from == nodeId && to == peerId) || (from == peerId && to == nodeId));
+      case ISOLATE_WITH_BRIDGE -> {
+        int bridgeId =
+            nodeId == nodes.listNodeIds().getLast() ? peerId : nodes.listNodeIds().getLast();
+        partition(
+            duration,
+            (from, to) -> (from == nodeId || to == nodeId) && from != bridgeId && to != bridgeId);
+      }
+      case CUT_RANDOM_LINKS -> {
+        long bits = random.longs(2).reduce(-1, (left, right) -> left & right);
+        partition(duration, (from, to) -> (bits >> (from * Byte.SIZE + to) & 1) != 0);
+      }
+      case DEPOSE_LEADERS -> {
+        for (int count = random.nextInt(1, 8); count > 0; count--) {
+          nodes.visitLeaders(
+              drawElement(random, nodes.listNodeIds()),
+              (_, leader) -> NodeInternals.deposeLeader(leader));
+          Thread.sleep(Duration.ofMillis(random.nextLong(MAX_LEADER_CHANGE_MILLIS)));
+        }
+      }
       case RESET_CONNECTIONS -> {
         for (int count = random.nextInt(1, 20); count > 0; count--) {
           drawLinks(network.listClusterLinks()).forEach(Link::reset);

@@ -5,6 +5,7 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.SyncRecordLocation;
+import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.server.Node;
 import dev.convoy.server.NodeConfiguration;
 import dev.convoy.server.NodePorts;
@@ -13,7 +14,6 @@ import dev.convoy.simulation.environment.SimulatedProcess;
 import dev.convoy.simulation.network.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.postgresql.Driver;
@@ -87,7 +88,7 @@ final class Nodes implements AutoCloseable {
         () -> {
           try {
             Node node = new Node(createConfiguration(nodeId));
-            registerEndpoints(node);
+            NodeInternals.listEndpointNames(node).forEach(network.getFrames()::addEndpoint);
             started.complete(node);
             throw new AssertionError("node " + nodeId + " has stopped", node.awaitFatalFailure());
           } catch (IOException e) {
@@ -119,6 +120,15 @@ final class Nodes implements AutoCloseable {
         };
     getProcess(nodeId).startThread("shutdown", shutdown).join();
     killNode(nodeId, false);
+  }
+
+  /** Starts a thread of the node that passes each group that it leads, by id, to {@code action}. */
+  void visitLeaders(int nodeId, BiConsumer<Integer, RunningReplica<?>> action) {
+    Node node = nodes.get(nodeId).getNow(null);
+    if (node != null) {
+      getProcess(nodeId)
+          .startThread("leaders", () -> NodeInternals.getLeaders(node).forEach(action));
+    }
   }
 
   Connection connect(int nodeId) throws SQLException {
@@ -174,23 +184,5 @@ final class Nodes implements AutoCloseable {
 
   private static NodePorts getPorts(int nodeId) {
     return new NodePorts(NodePorts.DEFAULT_SQL_PORT + NodePorts.COUNT * nodeId);
-  }
-
-  /** A frame has only the hash of its endpoint's name. */
-  private void registerEndpoints(Node node) {
-    Object registry = readField(readField(node, "transport"), "handlers");
-    for (Object handler : ((Map<?, ?>) readField(registry, "handlers")).values()) {
-      network.getFrames().addEndpoint((String) readField(handler, "name"));
-    }
-  }
-
-  private static Object readField(Object owner, String name) {
-    try {
-      Field field = owner.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(owner);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(owner.getClass() + " has no field " + name, e);
-    }
   }
 }

@@ -5,7 +5,6 @@ import dev.convoy.simulation.environment.Scheduler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * The main class of a {@link SimulationJvm}. It runs the seeds that are its arguments, and prints
@@ -16,7 +15,6 @@ public final class SeedRunner {
   static final String OMITS_FAULTS = "simulation.omitsFaults";
 
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
-  private static final List<Double> LIMIT_REDUCTION_PROBABILITIES = List.of(0.0, 0.3, 0.6, 0.9);
 
   private static volatile Scheduler scheduler;
 
@@ -31,11 +29,7 @@ public final class SeedRunner {
 
   private static void runSeed(long seed) throws IOException {
     long startNanos = System.nanoTime();
-    World world =
-        new World(
-            seed,
-            LIMIT_REDUCTION_PROBABILITIES.get(
-                Math.floorMod(seed, LIMIT_REDUCTION_PROBABILITIES.size())));
+    World world = new World(seed);
     scheduler = world.getScheduler();
     WriteSimulation simulation = new WriteSimulation(world, !Boolean.getBoolean(OMITS_FAULTS));
     Throwable failure = world.run(simulation::run);

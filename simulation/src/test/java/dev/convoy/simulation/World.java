@@ -19,7 +19,7 @@ final class World {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
   private final SplittableRandom random;
-  private final LimitValues limits;
+  private final LimitValues limits = new LimitValues();
   private final Scheduler scheduler;
   private final Network network;
   private final RunLog log;
@@ -32,9 +32,9 @@ final class World {
     void run() throws Exception;
   }
 
-  World(long seed, double limitReductionProbability) {
+  World(long seed) {
     random = new SplittableRandom(seed);
-    limits = new LimitValues(seed, limitReductionProbability);
+
     scheduler = new Scheduler(random.split(), limits);
     network = Network.install(scheduler, random.split());
     log = new RunLog(scheduler);
@@ -42,6 +42,11 @@ final class World {
 
   SplittableRandom createRandom() {
     return random.split();
+  }
+
+  void drawLimits(double reductionProbability) {
+    log.add("limits until now: " + limits);
+    limits.drawValues(random.nextLong(), reductionProbability);
   }
 
   Scheduler getScheduler() {
@@ -106,7 +111,7 @@ final class World {
           end.complete(null);
         });
     Throwable failure = end.join();
-    log.add("limits: " + limits);
+    log.add("limits until now: " + limits);
     if (failure != null) {
       failure.printStackTrace();
     }

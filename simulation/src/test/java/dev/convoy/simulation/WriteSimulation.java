@@ -44,6 +44,10 @@ final class WriteSimulation implements Database {
   private Snapshot snapshot;
   private int transactionCount;
 
+  private interface SessionTask {
+    void run(Session session) throws SQLException;
+  }
+
   WriteSimulation(World world, boolean allowsFaults) {
     this.world = world;
     this.allowsFaults = allowsFaults;
@@ -60,19 +64,8 @@ final class WriteSimulation implements Database {
   }
 
   void run() throws InterruptedException {
+    drawLimits();
     startCluster();
-    schema = new Schema(this, world.createRandom());
-    log(schema.getTables().toString());
-    world.runWithin(
-        HANG_TIMEOUT,
-        "set-up",
-        () -> {
-          try (Session session = new Session(this, world.createRandom())) {
-            session.connect();
-            schema.createTables(session);
-          }
-        });
-    readSnapshot();
     List<Profile> profiles = new ArrayList<>();
     while (profiles.size() < ROUND_COUNT) {
       profiles.add(Profile.draw(random, allowsFaults));
@@ -80,9 +73,17 @@ final class WriteSimulation implements Database {
     // A fault would explain the errors of the rounds that follow it closely.
     profiles.sort((left, right) -> Boolean.compare(left.hasFaults(), right.hasFaults()));
     for (int index = 0; index < ROUND_COUNT; index++) {
+      if (index == 0 || drawBoolean(random, 0.6)) {
+        replaceTables();
+      }
       runRound(index + 1, profiles.get(index));
+      drawLimits();
     }
     counts.put("faults", faults.getFaultCount());
+  }
+
+  private void drawLimits() {
+    world.drawLimits(drawElement(random, List.of(0.0, 0.3, 0.6, 0.9)));
   }
 
   private void startCluster() {
@@ -127,6 +128,9 @@ final class WriteSimulation implements Database {
       threads.add(
           world.startThread("faults", () -> faults.injectFaults(round, ROUND_TRANSACTION_COUNT)));
     }
+    if (profile.movesLeaders()) {
+      threads.add(world.startThread("transfers", () -> faults.moveLeaders(round)));
+    }
     if (profile.changesSchema()) {
       threads.add(world.startThread("schema", () -> schema.changeDefinitions(round)));
     }
@@ -153,17 +157,30 @@ final class WriteSimulation implements Database {
     round.getErrorCounts().forEach((state, count) -> counts.merge(state, count, Integer::sum));
   }
 
+  private void replaceTables() throws InterruptedException {
+    schema = new Schema(this, world.createRandom());
+    log(schema.getTables().toString());
+    runUntilSuccess("set-up", schema::createTables);
+    readSnapshot();
+  }
+
   private void readSnapshot() throws InterruptedException {
+    runUntilSuccess("check", session -> snapshot = schema.readSettledRows(session));
+  }
+
+  /** Repeats {@code task} in a new session after each error that a past fault can cause. */
+  private void runUntilSuccess(String name, SessionTask task) throws InterruptedException {
     world.runWithin(
         HANG_TIMEOUT,
-        "the check of the tables",
+        name,
         () -> {
-          for (snapshot = null; snapshot == null; ) {
+          while (true) {
             try (Session session = new Session(this, world.createRandom())) {
               session.connect();
-              snapshot = schema.readSettledRows(session);
+              task.run(session);
+              return;
             } catch (SQLException failure) {
-              log("the check got " + failure.getSQLState() + ": " + failure.getMessage());
+              log(name + " got " + failure.getSQLState() + ": " + failure.getMessage());
               if (!Schema.isTransient(failure)) {
                 throw failure;
               }

@@ -4,20 +4,20 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/**
- * The values of {@code Limits.getLimit} for one seed. Each depends only on the seed and its name.
- */
+/** The values of {@code Limits.getLimit}. Each depends only on a seed and on its name. */
 public final class LimitValues {
   /** Most workloads would never reach a limit that is more than this many times its minimum. */
   private static final int MAX_FACTOR = 256;
 
-  private final long seed;
-  private final double reductionProbability;
   private final Map<String, Long> reducedValues = new TreeMap<>();
+  private long seed;
+  private double reductionProbability;
 
-  public LimitValues(long seed, double reductionProbability) {
-    this.seed = seed;
-    this.reductionProbability = reductionProbability;
+  /** From now on, each limit is below its default with {@code newReductionProbability}. */
+  public void drawValues(long newSeed, double newReductionProbability) {
+    seed = newSeed;
+    reductionProbability = newReductionProbability;
+    reducedValues.clear();
   }
 
   long getLimit(String name, long minValue, long defaultValue) {
@@ -26,18 +26,13 @@ public final class LimitValues {
       return defaultValue;
     }
     long base = Math.max(minValue, 1);
-    long value =
-        Math.min(
-            defaultValue,
-            minValue
-                - base
-                + (long) (base * StrictMath.pow(MAX_FACTOR, square(random.nextDouble()))));
+    // A byte count with the minimum 1 needs a wider range.
+    double maxFactor =
+        random.nextBoolean() ? MAX_FACTOR : Math.sqrt((double) defaultValue * MAX_FACTOR / base);
+    long scaled = (long) (base * StrictMath.pow(maxFactor, random.nextDouble()));
+    long value = Math.min(defaultValue, minValue - base + scaled);
     reducedValues.put(name, value);
     return value;
-  }
-
-  private static double square(double value) {
-    return value * value;
   }
 
   /** Lists the limits that were read and differ from their defaults. */

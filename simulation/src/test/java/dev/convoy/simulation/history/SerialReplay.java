@@ -4,10 +4,8 @@ import dev.convoy.simulation.history.Timeline.Violation;
 import dev.convoy.simulation.history.Transaction.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Replays the transactions in the order of their versions. Where versions are missing, it tries the
@@ -22,7 +20,7 @@ public final class SerialReplay {
   private final List<Transaction> committed;
   private final List<Transaction> unstored;
   private final List<Transaction> unplaced = new ArrayList<>();
-  private final Set<Key> uncertainKeys = new HashSet<>();
+
   private Violation latestViolation;
   private int latestViolationIndex = -1;
   private int replayedCount;
@@ -47,11 +45,6 @@ public final class SerialReplay {
       if (transaction.outcome() == Outcome.UNKNOWN
           || transaction.outcome() == Outcome.COMMITTED_AT_UNKNOWN_VERSION) {
         unplaced.add(transaction);
-        for (Effect effect : transaction.effects()) {
-          if (effect instanceof Effect.Change change) {
-            uncertainKeys.add(change.key());
-          }
-        }
       }
     }
   }
@@ -140,7 +133,7 @@ public final class SerialReplay {
       }
       for (Transaction transaction : unplaced) {
         if (transaction.outcome() == Outcome.COMMITTED_AT_UNKNOWN_VERSION) {
-          throw new Violation(List.copyOf(uncertainKeys), transaction + " has no version");
+          throw new Violation(transaction + " has no version");
         }
       }
       return true;
@@ -151,9 +144,7 @@ public final class SerialReplay {
   }
 
   private void recordViolation(Violation violation, int index) {
-    if (unplaced.isEmpty() && uncertainKeys.isEmpty()) {
-      throw new AssertionError(violation.getMessage());
-    }
+
     if (index > latestViolationIndex) {
       latestViolation = violation;
       latestViolationIndex = index;

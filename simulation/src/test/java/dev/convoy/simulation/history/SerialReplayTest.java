@@ -65,10 +65,10 @@ class SerialReplayTest {
     assertThatCode(checkHistory(2, 2, addition, createReader(2, 1, 1))).doesNotThrowAnyException();
     assertThatThrownBy(checkHistory(2, 2, addition, createReader(1, 2, 1)))
         .as("a stale read")
-        .hasMessageContaining("no snapshot");
+        .hasMessageContaining("no possible snapshot");
     assertThatThrownBy(checkHistory(2, 2, addition, createReader(2, 1, -1)))
         .as("a read of an uncommitted row")
-        .hasMessageContaining("no snapshot");
+        .hasMessageContaining("no possible snapshot");
   }
 
   @Test

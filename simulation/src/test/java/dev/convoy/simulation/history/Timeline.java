@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -19,21 +20,19 @@ final class Timeline {
 
   /** The rows after {@code transaction}, whose version is one of the given ones. */
   private record State(
-      long minVersion, long maxVersion, @Nullable Transaction transaction, PMap<Key, Row> rows) {}
+      long minVersion, long maxVersion, @Nullable Transaction transaction, PMap<Key, Row> rows) {
+    @Override
+    public String toString() {
+      return transaction == null ? "at the start of the round" : "after " + transaction;
+    }
+  }
 
   /** A result that the replay contradicts. */
   static final class Violation extends Exception {
     private static final long serialVersionUID = 1L;
 
-    private final transient List<Key> keys;
-
-    Violation(List<Key> keys, String message) {
+    Violation(String message) {
       super(message, null, false, false);
-      this.keys = keys;
-    }
-
-    List<Key> getKeys() {
-      return keys;
     }
   }
 
@@ -53,7 +52,6 @@ final class Timeline {
   void commit(Transaction transaction, long minVersion, long maxVersion) throws Violation {
     if (maxVersion <= transaction.minVersion()) {
       throw new Violation(
-          List.of(),
           "%s began its commit after version %d was acknowledged"
               .formatted(transaction, transaction.minVersion()));
     }
@@ -118,36 +116,7 @@ final class Timeline {
       throws Violation {
     switch (effect) {
       case Effect.Change _ -> {}
-      case Effect.Read read -> {
-        List<Key> differingKeys = new ArrayList<>();
-        for (State state : listStates(read.window())) {
-          Optional<Key> differingKey =
-              read.keys().stream()
-                  .filter(
-                      key ->
-                          !Objects.equals(
-                              read.values().get(key),
-                              read.projection()
-                                  .project(changedRows.getOrDefault(key, state.rows().get(key)))))
-                  .findFirst();
-          if (differingKey.isEmpty()) {
-            return;
-          }
-          differingKeys.add(differingKey.get());
-        }
-        Key key = differingKeys.getLast();
-        throw new Violation(
-            differingKeys,
-            "%s found %s for row %s, and no snapshot in %s has its result, in %s\nits own change: %s%s"
-                .formatted(
-                    transaction,
-                    read.values().get(key),
-                    key,
-                    read.window(),
-                    read.statement(),
-                    changedRows.containsKey(key) ? changedRows.get(key) : "none",
-                    describeValues(key)));
-      }
+      case Effect.Read read -> checkRead(transaction, read, changedRows);
       case Effect.Duplicate duplicate -> {
         for (State state : listStates(duplicate.window())) {
           if (duplicate.keys().stream()
@@ -156,12 +125,36 @@ final class Timeline {
           }
         }
         throw new Violation(
-            duplicate.keys(),
             "%s got 23505 although none of %s existed in %s, in %s"
                 .formatted(
                     transaction, duplicate.keys(), duplicate.window(), duplicate.statement()));
       }
     }
+  }
+
+  private void checkRead(Transaction transaction, Effect.Read read, Map<Key, Row> changedRows)
+      throws Violation {
+    List<String> differences = new ArrayList<>();
+    Key lastKey = null;
+    for (State state : listStates(read.window())) {
+      Function<Key, Object> expected =
+          key -> read.projection().project(changedRows.getOrDefault(key, state.rows().get(key)));
+      Optional<Key> differingKey =
+          read.keys().stream()
+              .filter(key -> !Objects.equals(read.values().get(key), expected.apply(key)))
+              .findFirst();
+      if (differingKey.isEmpty()) {
+        return;
+      }
+      lastKey = differingKey.get();
+      differences.add(
+          "%s, row %s gives %s, not %s"
+              .formatted(state, lastKey, expected.apply(lastKey), read.values().get(lastKey)));
+    }
+    throw createViolation(
+        lastKey,
+        "%s found no possible snapshot, in %s%s"
+            .formatted(transaction, read.statement(), formatLastLines(differences)));
   }
 
   private List<State> listStates(Window window) {
@@ -187,14 +180,13 @@ final class Timeline {
       Key other = code == null ? null : keysByCode.put(new Key(key.tableName(), code), key);
       if (other != null) {
         throw new Violation(
-            List.of(key, other),
             "after %s, rows %s and %s have the code %d".formatted(transaction, key, other, code));
       }
     }
   }
 
   private Violation createViolation(Key key, String problem) {
-    return new Violation(List.of(key), problem + describeValues(key));
+    return new Violation(problem + describeValues(key));
   }
 
   private String describeValues(Key key) {
@@ -202,15 +194,17 @@ final class Timeline {
     Row previous = null;
     for (State state : states) {
       Row row = state.rows().get(key);
-      if (state.transaction() == null) {
-        lines.add(row + " at the start of the round");
-      } else if (!Objects.equals(row, previous)) {
-        lines.add(row + " after " + state.transaction());
+      if (lines.isEmpty() || !Objects.equals(row, previous)) {
+        lines.add(row + " " + state);
       }
       previous = row;
     }
+    return "\nrow " + key + " in the replay:" + formatLastLines(lines);
+  }
+
+  private static String formatLastLines(List<String> lines) {
     return lines.stream()
         .skip(Math.max(0, lines.size() - MAX_SHOWN_VALUE_COUNT))
-        .collect(Collectors.joining("\n  ", "\nrow " + key + " in the replay:\n  ", ""));
+        .collect(Collectors.joining("\n  ", "\n  ", ""));
   }
 }

@@ -18,11 +18,14 @@ public enum Form {
   UPDATE_FROM_SUBQUERY,
   UPDATE_BY_CATEGORY,
   MERGE,
+
   /** A MERGE that deletes the rows that it finds, and inserts the others. */
   MERGE_TOGGLE,
   DELETE,
   /** An update whose last row divides by zero. */
   FAILING_UPDATE,
+  /** An upsert whose last row fails, but only because of its stored values. */
+  FAILING_UPSERT,
   READ_BY_KEY,
   READ_BY_CATEGORY
 }

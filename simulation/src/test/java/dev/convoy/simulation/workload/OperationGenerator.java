@@ -84,6 +84,7 @@ final class OperationGenerator {
       case MERGE_TOGGLE -> createMerge(Ids.DELETABLE, "DELETE", (_, _) -> null);
       case DELETE -> createDelete();
       case FAILING_UPDATE -> createFailingUpdate();
+      case FAILING_UPSERT -> createFailingUpsert();
       case READ_BY_KEY -> createReadByKey();
       case READ_BY_CATEGORY -> createReadByCategory();
     };
@@ -283,6 +284,26 @@ final class OperationGenerator {
         true,
         null,
         Set.of(SqlStates.DIVISION_BY_ZERO));
+  }
+
+  private Write createFailingUpsert() {
+    List<List<Object>> rows = new ArrayList<>();
+    List<Long> ids = drawIds(Ids.STABLE);
+    for (long id : ids) {
+      long amount = id == ids.getLast() ? -1 : 1;
+      rows.add(listValues(id, new Row(-1, amount, tag, null, 0)));
+    }
+    String value = table.hasCheck() ? "excluded.amount" : "t.category / (excluded.amount + 1)";
+    return new Write(
+        table,
+        "INSERT INTO %s AS t (%s) VALUES %s ON CONFLICT (id) DO UPDATE SET amount = %s"
+            .formatted(table.name(), Table.COLUMNS, formatRows(rows, Delivery.ROW_COUNT), value),
+        List.of(rows.stream().flatMap(List::stream).toList()),
+        Delivery.ROW_COUNT,
+        List.of(),
+        true,
+        null,
+        Set.of(table.hasCheck() ? SqlStates.CHECK_VIOLATION : SqlStates.DIVISION_BY_ZERO));
   }
 
   private Query createReadByKey() {

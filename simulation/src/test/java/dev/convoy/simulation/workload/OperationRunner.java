@@ -9,6 +9,7 @@ import dev.convoy.simulation.workload.Operation.Rule;
 import dev.convoy.simulation.workload.Operation.Write;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ final class OperationRunner {
     this.operation = operation;
     String keys =
         switch (operation) {
-          case Query query -> formatIds(query.keys());
+          case Query query -> Arrays.deepToString(query.arguments().toArray());
           case Write write ->
               write.delivery() + " " + formatIds(write.rules().stream().map(Rule::key).toList());
         };

@@ -5,6 +5,7 @@ import static dev.convoy.simulation.workload.Draws.drawElement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -26,12 +27,24 @@ public record Profile(
     double timeoutShare,
     double idleShare,
     boolean changesSchema,
+    boolean movesLeaders,
     boolean hasFaults) {
+
+  private static final Set<Form> OFTEN_FAILING_FORMS =
+      Set.of(Form.INSERT, Form.COPY, Form.FAILING_UPDATE, Form.FAILING_UPSERT);
+
+  Form drawForm(SplittableRandom random) {
+    Form form = drawElement(random, forms);
+    return OFTEN_FAILING_FORMS.contains(form) && drawBoolean(random, 0.7) ? drawForm(random) : form;
+  }
 
   public static Profile draw(SplittableRandom random, boolean allowsFaults) {
     List<Form> forms = new ArrayList<>();
     forms.add(
         drawElement(random, List.of(Form.OVERWRITE, Form.ACCUMULATE, Form.INCREMENT, Form.MERGE)));
+    if (random.nextBoolean()) {
+      forms.add(Form.OVERWRITE);
+    }
     double formShare = drawElement(random, List.of(0.1, 0.3, 0.7));
     for (Form form : Form.values()) {
       if (drawBoolean(random, formShare)) {
@@ -48,8 +61,9 @@ public record Profile(
         drawElement(random, List.of(0.0, 0.1, 0.3)),
         drawElement(random, List.of(0.0, 0.0, 0.0, 0.3)),
         drawElement(random, List.of(0.0, 0.0, 0.3)),
-        drawElement(random, List.of(0.0, 0.0, 0.03)),
-        drawBoolean(random, 0.3),
+        drawElement(random, List.of(0.0, 0.0, 0.05)),
+        drawBoolean(random, 0.25),
+        drawBoolean(random, 0.25),
         drawBoolean(random, 0.65) && allowsFaults);
   }
 }

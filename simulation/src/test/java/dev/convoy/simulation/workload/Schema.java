@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 public final class Schema {
   private static final long MAX_CHANGE_DELAY_MILLIS = 400;
   private static final int MAX_SHARD_COUNT = 6;
+  private static final Duration SESSION_POLL_INTERVAL = Duration.ofMillis(200);
 
   /** An object exists or is missing after an unknown outcome; a resharding is still running. */
   private static final Set<String> CHANGE_STATES =
@@ -63,12 +64,14 @@ public final class Schema {
   }
 
   public void createTables(Session session) throws SQLException {
+    awaitOtherSessions(session);
+    session.execute("DROP TABLE IF EXISTS table1, table2");
     for (Table table : tables) {
       for (String definition : table.listDefinitions()) {
         session.execute(definition);
       }
       for (Index index : INDEXES) {
-        if (Draws.drawBoolean(random, 0.4)) {
+        if (random.nextBoolean()) {
           session.execute(index.formatDefinition(table));
         }
       }
@@ -125,6 +128,7 @@ public final class Schema {
    * index equals its table, and returns all rows.
    */
   public Snapshot readSettledRows(Session session) throws SQLException {
+    awaitOtherSessions(session);
     for (Table table : tables) {
       session.execute("BEGIN; LOCK TABLE " + table.name());
       session.execute("COMMIT");
@@ -156,6 +160,15 @@ public final class Schema {
     return new Snapshot(version, rows);
   }
 
+  /** The statement of a lost client runs on, and holds no lock between two attempts. */
+  private static void awaitOtherSessions(Session session) throws SQLException {
+    while (!session
+        .queryTexts("SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid()")
+        .isEmpty()) {
+      Uninterruptibles.sleepUninterruptibly(SESSION_POLL_INTERVAL);
+    }
+  }
+
   private static void checkIndex(Session session, Table table, Index index) throws SQLException {
     String columns =
         index.key() + ", " + index.includedColumns().replace("padding", "length(padding)");
@@ -173,7 +186,7 @@ public final class Schema {
     }
   }
 
-  /** Returns whether the repetition of a failed {@link #readSettledRows} can succeed. */
+  /** Returns whether the repetition of a failed set-up or check can succeed. */
   public static boolean isTransient(SQLException failure) {
     return SqlStates.isCausedByFault(failure);
   }

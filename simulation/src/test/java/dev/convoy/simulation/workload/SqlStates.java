@@ -6,6 +6,7 @@ import java.util.Set;
 /** The errors that docs/guarantees.md allows, by their cause. */
 final class SqlStates {
   static final String DIVISION_BY_ZERO = "22012";
+  static final String CHECK_VIOLATION = "23514";
   static final String UNIQUE_VIOLATION = "23505";
   static final String SERIALIZATION_FAILURE = "40001";
   static final String CANNOT_CONNECT_NOW = "57P03";

@@ -18,6 +18,7 @@ public record Table(
     int idCount,
     int maxPaddingLength,
     boolean hasUniqueKey,
+    boolean hasCheck,
     boolean isReplicated) {
   static final int CATEGORY_COUNT = 7;
   static final String COLUMNS = "id, category, amount, tag, code, padding";
@@ -27,12 +28,13 @@ public record Table(
       "t.id, t.category, t.amount, t.tag, t.code, length(t.padding)";
 
   static Table draw(String name, SplittableRandom random) {
-    int stableCount = drawElement(random, List.of(12, 30, 30, 100, 100, 400, 1500));
+    int stableCount = drawElement(random, List.of(12, 12, 30, 30, 30, 100, 100, 100, 300, 1200));
     return new Table(
         name,
         stableCount,
         stableCount + drawElement(random, List.of(10, 30, 100)),
         drawElement(random, stableCount > 100 ? List.of(0, 20) : List.of(0, 20, 300, 3000)),
+        drawBoolean(random, 0.15),
         drawBoolean(random, 0.2),
         drawBoolean(random, 0.1));
   }
@@ -40,10 +42,11 @@ public record Table(
   List<String> listDefinitions() {
     return List.of(
         ("CREATE TABLE %s (id bigint PRIMARY KEY, category int NOT NULL, amount bigint NOT NULL,"
-                + " tag bigint NOT NULL, code bigint%s, padding text NOT NULL)%s")
+                + " tag bigint NOT NULL, code bigint%s, padding text NOT NULL%s)%s")
             .formatted(
                 name,
                 hasUniqueKey && !isReplicated ? " UNIQUE" : "",
+                hasCheck ? ", CHECK (amount >= 0 OR category < 0)" : "",
                 isReplicated ? " WITH (distribution = 'replicated')" : ""),
         "INSERT INTO %s SELECT i, i %% %d, i, 0, NULL, repeat('x', %d) FROM generate_series(1, %d) i"
             .formatted(name, CATEGORY_COUNT, maxPaddingLength, (stableCount + idCount) / 2));

@@ -41,6 +41,10 @@ final class TransactionRun {
   private boolean isRepeatableRead;
   private Window transactionWindow;
   private String timeoutSetting;
+
+  /** The latest error that its own statement can cause. */
+  private SQLException statementFailure;
+
   private boolean isCommitSent;
   private long commitNanos;
   private long commitMinVersion;
@@ -95,7 +99,7 @@ final class TransactionRun {
     long tag = round.allocateTag();
     Operation operation =
         new OperationGenerator(random, profile, drawElement(random, round.getTables()), tag)
-            .createOperation(drawElement(random, profile.forms()));
+            .createOperation(profile.drawForm(random));
     return new Step(operation, new OperationRunner(operation, tag));
   }
 
@@ -178,20 +182,24 @@ final class TransactionRun {
       }
       checkFailure(failure);
       // A failure that ends the whole transaction is reported again by its later commands.
-      expectedStates.addAll(Set.of(failure.getSQLState(), "25P02"));
+      if (!failure.equals(statementFailure)) {
+        expectedStates.addAll(Set.of(failure.getSQLState(), "25P02"));
+      }
     }
     session.execute("ROLLBACK TO s");
   }
 
   private void runStep(Step step) throws SQLException {
-    if (step.operation() instanceof Write write) {
-      expectedStates.addAll(write.expectedStates());
-    }
+
     database.log(step.runner().getDescription());
     long minVersion = round.getLatestVersion();
     try {
       effects.addAll(step.runner().run(session, () -> getWindow(minVersion)));
     } catch (SQLException failure) {
+      if (step.operation() instanceof Write write
+          && write.expectedStates().contains(String.valueOf(failure.getSQLState()))) {
+        statementFailure = failure;
+      }
       if (SqlStates.UNIQUE_VIOLATION.equals(failure.getSQLState())) {
         long oldestVersion = isRepeatableRead ? transactionWindow.minVersion() : minVersion;
         effects.addAll(
@@ -274,6 +282,7 @@ final class TransactionRun {
     round.countError(state);
     boolean isExplained =
         expectedStates.contains(state)
+            || failure.equals(statementFailure)
             || (SqlStates.isCausedByFault(failure)
                 && database.wasFaultyWithin(
                     RECOVERY_TIME.plusNanos(System.nanoTime() - startNanos)))
