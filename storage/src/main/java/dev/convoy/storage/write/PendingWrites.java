@@ -38,7 +38,9 @@ public record PendingWrites(TableDescriptor table, Predicate<TransactionId> isUn
     List<Integer> ordinals = new ArrayList<>(table.primaryKey());
     ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
     ScanFilter filter = new ScanFilter(ScanRequest.createUnfiltered(table, ordinals));
-    if (keys != null) { filter.addPrimaryKeyHints(keys); }
+    if (keys != null) {
+      filter.addPrimaryKeyHints(keys);
+    }
     long last = WriteStamp.PENDING;
     Visibility visibility =
         selectsDeletes
