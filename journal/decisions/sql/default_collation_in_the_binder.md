@@ -41,3 +41,4 @@ Its first complete run, with `en_US.utf8`, had 5 mismatches in 440 statements. W
 
 In a Unicode cluster, all text uses the Unicode `lower` and `upper`, which had no fast path. They now shift ASCII letters by words, as under `C`, and map the other code points in place.
 A batch in which a letter changes its length in UTF-8 falls back to strings.
+On 2 million rows that each have an `ü`, `ILIKE '%müller%9%'` took 100 and 113 ms after a first run of 230 ms, against 42 to 43 ms under `C` (one node of two cores on a busy machine).

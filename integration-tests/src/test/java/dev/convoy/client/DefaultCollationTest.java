@@ -91,6 +91,17 @@ final class DefaultCollationTest {
   }
 
   @Test
+  void comparesACollatedLiteralInTheTypeOfTheOtherOperand() throws SQLException {
+    client.execute(SET_UNICODE);
+    assertThat(
+            client.queryRows(
+                """
+            SELECT 'a'::char(3) = 'a ' COLLATE "C", 'a'::char(3) IN ('a ' COLLATE "C", 'b'),
+              '2020-01-01' COLLATE "C" = date '2020-01-01', 'Ä' COLLATE "C" ILIKE ANY (SELECT 'ä')"""))
+        .containsExactly("t|t|t|f");
+  }
+
+  @Test
   void changesOnlyForASuperuser() throws SQLException {
     client.execute("CREATE ROLE clerk; SET ROLE clerk");
     assertFailure(client, SET_UNICODE, "42501");

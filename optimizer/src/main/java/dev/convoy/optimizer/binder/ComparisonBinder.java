@@ -75,8 +75,20 @@ final class ComparisonBinder {
                           .stream())
               .toList();
       case Term.Star(List<String> qualifier) -> scope.resolveRowValues(qualifier);
-      default -> List.of(expressions.bindTerm(term));
+      default -> List.of(bindCompared(term));
     };
+  }
+
+  /**
+   * A COLLATE clause does not affect a comparison. It must not make an untyped value text, since
+   * the other operand decides that type.
+   */
+  private Expression bindCompared(Term term) {
+    Term operand = term.removeCollation();
+    boolean isUntyped =
+        operand instanceof Term.StringLiteral
+            || (operand instanceof Term.Parameter && scope.arguments() == null);
+    return expressions.bindTerm(isUntyped && !context.collations.isLegacy() ? operand : term);
   }
 
   private List<Expression> bindSharedRow(Term term) {
@@ -304,7 +316,7 @@ final class ComparisonBinder {
       int firstReferenceIndex = context.referencedBlocks.size();
       candidates.add(
           new DomainArrays(context)
-              .convertLiterals("=", List.of(operand, expressions.bindTerm(term)))
+              .convertLiterals("=", List.of(operand, bindCompared(term)))
               .getLast());
       if (!context
           .referencedBlocks
@@ -343,7 +355,10 @@ final class ComparisonBinder {
     }
     // As in PostgreSQL, the subquery is the first to give a parameter its type.
     PlanNode plan = QueryBinder.bindQuery(scope, query).createUnorderedPlan(context);
-    List<Expression> left = bindSharedRow(quantified.left());
+    List<Expression> left =
+        OPERATORS.containsKey(quantified.symbol()) || !(quantified.left() instanceof Term.Collated)
+            ? bindSharedRow(quantified.left())
+            : shareValues(List.of(expressions.bindTerm(quantified.left())));
     List<Expression> right = List.copyOf(plan.getOutputColumns());
     if (left.size() != right.size()) {
       throw new SqlException(
