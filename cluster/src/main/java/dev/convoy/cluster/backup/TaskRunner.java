@@ -60,10 +60,6 @@ final class TaskRunner {
     transport.registerReceiver(CANCEL, (_, id) -> jobs.cancelJob(id.value()));
   }
 
-  int getLocalNodeId() {
-    return transport.getLocalNodeId();
-  }
-
   /**
    * Calls {@code action} again after a transient failure. Later attempts avoid the nodes whose
    * tasks have failed.

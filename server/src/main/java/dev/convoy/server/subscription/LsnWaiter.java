@@ -1,6 +1,5 @@
 package dev.convoy.server.subscription;
 
-import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.Subscription;
 import dev.convoy.cluster.schema.SubscriptionPosition;
@@ -16,7 +15,7 @@ import java.util.concurrent.Semaphore;
  * LSNs again. So the position counts only if it was read after the source has been seen, during the
  * wait, to have the applied log.
  */
-record LsnWaiter(Cluster cluster, SubscriptionMonitor monitor, SubscriberSession session) {
+record LsnWaiter(SubscriptionMonitor monitor, SubscriberSession session) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   /** Any role can wait, so a node opens one connection at a time for disabled subscriptions. */

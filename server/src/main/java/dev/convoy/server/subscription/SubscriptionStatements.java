@@ -81,7 +81,7 @@ public record SubscriptionStatements(
                           "subscription \"" + statement.name() + "\" does not exist, skipping"));
       case DROP -> dropSubscription(existing.get());
       case WAIT ->
-          new LsnWaiter(cluster, monitor, session)
+          new LsnWaiter(monitor, session)
               .waitForLsn(statement.name(), SourceConnection.parseLsn(statement.text()));
     }
   }
@@ -269,7 +269,7 @@ public record SubscriptionStatements(
       lsn = connection.requestLogFlush();
     }
     try {
-      new LsnWaiter(cluster, monitor, session).waitForLsn(subscription.name(), lsn);
+      new LsnWaiter(monitor, session).waitForLsn(subscription.name(), lsn);
     } catch (SqlException failure) {
       if (failure.getState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
         throw failure;

@@ -244,10 +244,10 @@ public final class BackupCommand implements Callable<Integer> {
       return splitter.splitTable(table);
     } catch (SQLException failure) {
       if (!isRetained
-          || !SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.getCode().equals(failure.getSQLState())
-          || client.tryExecute("SET convoy.restore_mode = on").isPresent()) {
+          || !SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.getCode().equals(failure.getSQLState())) {
         throw failure;
       }
+      client.execute("SET convoy.restore_mode = on");
       List<String> conditions = splitter.splitTable(table);
       client.execute("SET convoy.restore_mode = off");
       System.out.println(
