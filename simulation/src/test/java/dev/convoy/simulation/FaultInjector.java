@@ -97,16 +97,7 @@ final class FaultInjector {
   void moveLeaders(Round round) throws InterruptedException {
     while (!round.isOver()) {
       Thread.sleep(Duration.ofMillis(random.nextLong(MAX_LEADER_CHANGE_MILLIS)));
-      nodes.visitLeaders(
-          drawElement(random, nodes.listNodeIds()),
-          (groupId, leader) -> {
-            List<Integer> peerIds = leader.listReachablePeerIds();
-            if (!peerIds.isEmpty() && random.nextBoolean()) {
-              int peerId = drawElement(random, peerIds);
-              log.add("transferring group %d to node %d".formatted(groupId, peerId));
-              leader.transferLeadership(peerId);
-            }
-          });
+      nodes.transferLeaderships(drawElement(random, nodes.listNodeIds()), _ -> random.nextBoolean());
     }
   }
 
@@ -152,9 +143,7 @@ final class FaultInjector {
       }
       case DEPOSE_LEADERS -> {
         for (int count = random.nextInt(1, 8); count > 0; count--) {
-          nodes.visitLeaders(
-              drawElement(random, nodes.listNodeIds()),
-              (_, leader) -> NodeInternals.deposeLeader(leader));
+          nodes.deposeLeaders(drawElement(random, nodes.listNodeIds()));
           Thread.sleep(Duration.ofMillis(random.nextLong(MAX_LEADER_CHANGE_MILLIS)));
         }
       }

@@ -21,13 +21,22 @@ final class NodeInternals {
   /** Call it on a thread of the node. */
   @SuppressWarnings("unchecked") // The type of LocalReplicas.getLeaders.
   static Map<Integer, RunningReplica<?>> getLeaders(Node node) {
-    Object replicas = readField(((NodeServices) readField(node, "services")).cluster(), "replicas");
+    Object replicas = readField(getCluster(node), "replicas");
     return (Map<Integer, RunningReplica<?>>) invoke(replicas, "getLeaders");
+  }
+
+  /** Passes the leadership on as a shutdown does. Blocks. */
+  static void transferLeadership(Node node, int groupId, RunningReplica<?> leader) {
+    var _ = invoke(readField(getCluster(node), "groups"), "handOverGroup", groupId, leader);
   }
 
   /** Makes {@code leader} step down without notice, as a message of a later term does. */
   static void deposeLeader(RunningReplica<?> leader) {
     var _ = invoke(leader, "raiseTerm", leader.getLeaderTerm() + 1);
+  }
+
+  private static Object getCluster(Node node) {
+    return ((NodeServices) readField(node, "services")).cluster();
   }
 
   private static Object readField(Object owner, String name) {

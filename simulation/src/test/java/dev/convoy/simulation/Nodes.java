@@ -5,7 +5,6 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.ShardMap;
 import dev.convoy.cluster.SyncRecordLocation;
-import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.server.Node;
 import dev.convoy.server.NodeConfiguration;
 import dev.convoy.server.NodePorts;
@@ -25,7 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.postgresql.Driver;
@@ -122,12 +122,28 @@ final class Nodes implements AutoCloseable {
     killNode(nodeId, false);
   }
 
-  /** Starts a thread of the node that passes each group that it leads, by id, to {@code action}. */
-  void visitLeaders(int nodeId, BiConsumer<Integer, RunningReplica<?>> action) {
+  /** Starts to transfer the leadership of those groups of the node that {@code isSelected}. */
+  void transferLeaderships(int nodeId, IntPredicate isSelected) {
+    runOnNode(
+        nodeId,
+        node ->
+            NodeInternals.getLeaders(node)
+                .forEach(
+                    (groupId, leader) -> {
+                      if (isSelected.test(groupId)) {
+                        NodeInternals.transferLeadership(node, groupId, leader);
+                      }
+                    }));
+  }
+
+  void deposeLeaders(int nodeId) {
+    runOnNode(nodeId, node -> NodeInternals.getLeaders(node).values().forEach(NodeInternals::deposeLeader));
+  }
+
+  private void runOnNode(int nodeId, Consumer<Node> action) {
     Node node = nodes.get(nodeId).getNow(null);
     if (node != null) {
-      getProcess(nodeId)
-          .startThread("leaders", () -> NodeInternals.getLeaders(node).forEach(action));
+      getProcess(nodeId).startThread("leaders", () -> action.accept(node));
     }
   }
 

@@ -120,9 +120,13 @@ final class World {
     }
   }
 
-  /** Fails the run with the stacks of the threads that serve statements. */
+  void logSessionStacks() {
+ log.add(scheduler.dumpThreads("dev.convoy.server.session"));
+}
+
+ /** Fails the run with the stacks of the threads that serve statements. */
   AssertionError createHangError(String problem) {
-    log.add(scheduler.dumpThreads("dev.convoy.server.session"));
+    logSessionStacks();
     return new AssertionError(problem + "; the log has the stacks of the sessions");
   }
 

@@ -32,7 +32,10 @@ final class WriteSimulation implements Database {
   /** Above each timeout of a node that a healed fault can leave running. */
   private static final Duration HANG_TIMEOUT = Duration.ofSeconds(150);
 
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  /** Above the longest fault, and below the timeout of a wait for a row. */
+ private static final Duration SUSPICIOUS_STALL = Duration.ofSeconds(45);
+
+ private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final World world;
   private final SplittableRandom random;
@@ -138,9 +141,15 @@ final class WriteSimulation implements Database {
       threads.add(
           world.startThread("client" + index, new Client(this, round, world.createRandom())::run));
     }
-    for (Thread thread : threads) {
+    boolean hasLoggedWaits = false;
+ for (Thread thread : threads) {
       while (!thread.join(POLL_INTERVAL)) {
-        if (System.nanoTime() - round.getProgressNanos() > HANG_TIMEOUT.toNanos()) {
+        long stallNanos = System.nanoTime() - round.getProgressNanos();
+ if (!hasLoggedWaits && stallNanos > SUSPICIOUS_STALL.toNanos()) {
+ hasLoggedWaits = true;
+ logWaits();
+ }
+ if (stallNanos > HANG_TIMEOUT.toNanos()) {
           throw world.createHangError(
               "no transaction has ended for %d s, and %s waits"
                   .formatted(HANG_TIMEOUT.toSeconds(), thread.getName()));
@@ -155,6 +164,24 @@ final class WriteSimulation implements Database {
       world.getScheduler().recordInTrace(transaction.commitVersion());
     }
     round.getErrorCounts().forEach((state, count) -> counts.merge(state, count, Integer::sum));
+  }
+
+  private void logWaits() throws InterruptedException {
+    world.logSessionStacks();
+    World.Task query =
+        () -> {
+          try (Session session = new Session(this, world.createRandom())) {
+            session.connect();
+            session
+                .queryTexts(
+                    "SELECT concat_ws(' | ', pid, wait_event, 'blocked by ' || pg_blocking_pids(pid)::text,"
+                        + " left(query, 60) || '...' || right(query, 100)) FROM pg_stat_activity")
+                .forEach(this::log);
+          } catch (SQLException failure) {
+            log("cannot list the waits: " + failure);
+          }
+        };
+    var _ = world.startThread("waits", query).join(SUSPICIOUS_STALL);
   }
 
   private void replaceTables() throws InterruptedException {
