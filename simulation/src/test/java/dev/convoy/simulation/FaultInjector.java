@@ -97,7 +97,8 @@ final class FaultInjector {
   void moveLeaders(Round round) throws InterruptedException {
     while (!round.isOver()) {
       Thread.sleep(Duration.ofMillis(random.nextLong(MAX_LEADER_CHANGE_MILLIS)));
-      nodes.transferLeaderships(drawElement(random, nodes.listNodeIds()), _ -> random.nextBoolean());
+      nodes.transferLeaderships(
+          drawElement(random, nodes.listNodeIds()), _ -> random.nextBoolean());
     }
   }
 

@@ -137,7 +137,9 @@ final class Nodes implements AutoCloseable {
   }
 
   void deposeLeaders(int nodeId) {
-    runOnNode(nodeId, node -> NodeInternals.getLeaders(node).values().forEach(NodeInternals::deposeLeader));
+    runOnNode(
+        nodeId,
+        node -> NodeInternals.getLeaders(node).values().forEach(NodeInternals::deposeLeader));
   }
 
   private void runOnNode(int nodeId, Consumer<Node> action) {

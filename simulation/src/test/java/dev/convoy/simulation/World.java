@@ -121,10 +121,10 @@ final class World {
   }
 
   void logSessionStacks() {
- log.add(scheduler.dumpThreads("dev.convoy.server.session"));
-}
+    log.add(scheduler.dumpThreads("dev.convoy.server.session"));
+  }
 
- /** Fails the run with the stacks of the threads that serve statements. */
+  /** Fails the run with the stacks of the threads that serve statements. */
   AssertionError createHangError(String problem) {
     logSessionStacks();
     return new AssertionError(problem + "; the log has the stacks of the sessions");

@@ -33,9 +33,9 @@ final class WriteSimulation implements Database {
   private static final Duration HANG_TIMEOUT = Duration.ofSeconds(150);
 
   /** Above the longest fault, and below the timeout of a wait for a row. */
- private static final Duration SUSPICIOUS_STALL = Duration.ofSeconds(45);
+  private static final Duration SUSPICIOUS_STALL = Duration.ofSeconds(45);
 
- private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final World world;
   private final SplittableRandom random;
@@ -142,14 +142,14 @@ final class WriteSimulation implements Database {
           world.startThread("client" + index, new Client(this, round, world.createRandom())::run));
     }
     boolean hasLoggedWaits = false;
- for (Thread thread : threads) {
+    for (Thread thread : threads) {
       while (!thread.join(POLL_INTERVAL)) {
         long stallNanos = System.nanoTime() - round.getProgressNanos();
- if (!hasLoggedWaits && stallNanos > SUSPICIOUS_STALL.toNanos()) {
- hasLoggedWaits = true;
- logWaits();
- }
- if (stallNanos > HANG_TIMEOUT.toNanos()) {
+        if (!hasLoggedWaits && stallNanos > SUSPICIOUS_STALL.toNanos()) {
+          hasLoggedWaits = true;
+          logWaits();
+        }
+        if (stallNanos > HANG_TIMEOUT.toNanos()) {
           throw world.createHangError(
               "no transaction has ended for %d s, and %s waits"
                   .formatted(HANG_TIMEOUT.toSeconds(), thread.getName()));
