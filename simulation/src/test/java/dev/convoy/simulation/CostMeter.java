@@ -7,11 +7,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -20,14 +16,22 @@ import java.util.stream.IntStream;
 /**
  * The main class of a {@link SimulationJvm} that prints what each form of transaction costs. All
  * delays but the network's are zero, so the duration is a count of sequential round trips. Its
- * messages are the requests and one-way messages between nodes, beyond those of an idle cluster.
+ * messages are the requests and one-way messages between nodes.
  */
 public final class CostMeter {
-  private static final Duration ONE_WAY_DELAY = Duration.ofMillis(20);
+  /** A node's own short timers add little to this one-way delay. */
+  private static final Duration LONG_DELAY = Duration.ofMillis(20);
+
+  /** With this one, few heartbeats fall within a transaction. */
+  private static final Duration SHORT_DELAY = Duration.ofMillis(1);
+
   private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
 
-  /** A multiple of the periods of all heartbeats. */
-  private static final Duration WINDOW = Duration.ofSeconds(2);
+  /** No multiple of a timer's period, so that the repetitions meet different phases. */
+  private static final Duration IDLE_TIME = Duration.ofMillis(1130);
+
+  /** The messages of this many one-way delays after the client's reply still count. */
+  private static final int TRAILING_DELAY_COUNT = 6;
 
   private static final int REPETITION_COUNT = 5;
   private static final int BATCH_SIZE = 100;
@@ -36,9 +40,6 @@ public final class CostMeter {
 
   /** Without a role, so that each of its requests is a message. */
   private static final int GATEWAY_ID = DATA_NODE_COUNT + 1;
-
-  /** Their periods exceed the window. */
-  private static final String BACKGROUND_ENDPOINTS = "(node|backup)\\..*|shard\\.summarize";
 
   private static final String UPSERT =
       "INSERT INTO t VALUES %s ON CONFLICT (id) DO UPDATE SET amount = %s";
@@ -51,12 +52,11 @@ public final class CostMeter {
   }
 
   private record Cost(double roundTripCount, Map<String, Integer> messageCounts) {
-    Cost subtractMessages(Cost idle) {
+    Cost selectLeast(Cost other) {
       Map<String, Integer> counts = new TreeMap<>(messageCounts);
-      counts.replaceAll((name, count) -> count - idle.messageCounts.getOrDefault(name, 0));
-      counts.keySet().removeIf(name -> name.matches(BACKGROUND_ENDPOINTS));
-      counts.values().removeIf(count -> count <= 0);
-      return new Cost(roundTripCount, counts);
+      counts.replaceAll((name, count) -> Math.min(count, other.messageCounts.getOrDefault(name, 0)));
+      counts.values().removeIf(count -> count == 0);
+      return new Cost(Math.min(roundTripCount, other.roundTripCount), counts);
     }
 
     int countMessages() {
@@ -75,7 +75,6 @@ public final class CostMeter {
   }
 
   private void measureForms() throws InterruptedException, SQLException {
-    world.getNetwork().setDelay(ONE_WAY_DELAY::toNanos);
     Nodes nodes =
         world.startNodes(
             new Nodes.Layout(
@@ -95,20 +94,24 @@ public final class CostMeter {
         "INSERT INTO t SELECT i, i FROM generate_series(1, 1000) i",
         "ANALYZE");
     Thread.sleep(SETTLING_TIME);
-    Cost idleCost = measureCost(() -> {});
     for (Map.Entry<String, Transaction> form : listForms().entrySet()) {
-      List<Cost> costs = new ArrayList<>();
-      while (costs.size() < REPETITION_COUNT) {
-        costs.add(measureCost(form.getValue()).subtractMessages(idleCost));
-      }
-      Cost cost = getMedian(costs, Comparator.comparingInt(Cost::countMessages));
+      double roundTripCount = measureLeastCost(form.getValue(), LONG_DELAY).roundTripCount();
+      Cost cost = measureLeastCost(form.getValue(), SHORT_DELAY);
       System.out.printf(
           "%s: %.0f round trips, %d messages %s%n",
-          form.getKey(),
-          getMedian(costs, Comparator.comparingDouble(Cost::roundTripCount)).roundTripCount(),
-          cost.countMessages(),
-          cost.messageCounts());
+          form.getKey(), roundTripCount, cost.countMessages(), cost.messageCounts());
     }
+  }
+
+  /** Heartbeats and other background work only add to the cost of some repetitions. */
+  private Cost measureLeastCost(Transaction transaction, Duration delay)
+      throws InterruptedException, SQLException {
+    world.getNetwork().setDelay(delay::toNanos);
+    Cost least = measureCost(transaction, delay);
+    for (int count = 1; count < REPETITION_COUNT; count++) {
+      least = least.selectLeast(measureCost(transaction, delay));
+    }
+    return least;
   }
 
   private Map<String, Transaction> listForms() {
@@ -146,19 +149,15 @@ public final class CostMeter {
     return forms;
   }
 
-  private Cost measureCost(Transaction transaction) throws InterruptedException, SQLException {
+  private Cost measureCost(Transaction transaction, Duration delay)
+      throws InterruptedException, SQLException {
+    Thread.sleep(IDLE_TIME);
     var _ = world.getNetwork().getFrames().takeCounts();
     long startNanos = System.nanoTime();
     transaction.run();
-    double roundTripCount = (System.nanoTime() - startNanos) / (2.0 * ONE_WAY_DELAY.toNanos());
-    Thread.sleep(WINDOW.minusNanos(System.nanoTime() - startNanos));
+    double roundTripCount = (System.nanoTime() - startNanos) / (2.0 * delay.toNanos());
+    Thread.sleep(delay.multipliedBy(TRAILING_DELAY_COUNT));
     return new Cost(roundTripCount, world.getNetwork().getFrames().takeCounts());
-  }
-
-  private static Cost getMedian(List<Cost> costs, Comparator<Cost> order) {
-    List<Cost> sorted = new ArrayList<>(costs);
-    Collections.sort(sorted, order);
-    return sorted.get(sorted.size() / 2);
   }
 
   private void execute(String... statements) throws SQLException {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.runtime.Limits;
 import dev.convoy.runtime.MemoryPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,7 +51,7 @@ final class WriteMemory {
     }
 
     long getBufferBytes() {
-      return getShareBytes() / 8 * 5;
+      return Limits.getLimit("streaming buffer bytes", 2048, getShareBytes() / 8 * 5);
     }
 
     /** Returns whether the buffers of a table and its indexes together exceed the whole share. */

@@ -3,6 +3,7 @@ package dev.convoy.server.local;
 import dev.convoy.optimizer.rewrite.PlainBarriers;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.runtime.Limits;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
@@ -107,7 +108,7 @@ public final class LocalPlan {
           return result;
         }
         sourceRowCount += rows.getRowCount();
-        LocalRun.declineUnless(sourceRowCount <= MAX_SOURCE_ROW_COUNT);
+        LocalRun.declineUnless(sourceRowCount <= Limits.getLimit("local source rows", 8, MAX_SOURCE_ROW_COUNT));
         run.setInputRows(new int[rows.getRowCount()]);
         rows = applySteps(steps.subList(0, lookupIndex), rows, run);
         if (rows.getRowCount() > 0) {
