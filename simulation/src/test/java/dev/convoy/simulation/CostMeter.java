@@ -54,7 +54,8 @@ public final class CostMeter {
   private record Cost(double roundTripCount, Map<String, Integer> messageCounts) {
     Cost selectLeast(Cost other) {
       Map<String, Integer> counts = new TreeMap<>(messageCounts);
-      counts.replaceAll((name, count) -> Math.min(count, other.messageCounts.getOrDefault(name, 0)));
+      counts.replaceAll(
+          (name, count) -> Math.min(count, other.messageCounts.getOrDefault(name, 0)));
       counts.values().removeIf(count -> count == 0);
       return new Cost(Math.min(roundTripCount, other.roundTripCount), counts);
     }

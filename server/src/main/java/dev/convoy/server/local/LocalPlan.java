@@ -108,7 +108,8 @@ public final class LocalPlan {
           return result;
         }
         sourceRowCount += rows.getRowCount();
-        LocalRun.declineUnless(sourceRowCount <= Limits.getLimit("local source rows", 8, MAX_SOURCE_ROW_COUNT));
+        LocalRun.declineUnless(
+            sourceRowCount <= Limits.getLimit("local source rows", 8, MAX_SOURCE_ROW_COUNT));
         run.setInputRows(new int[rows.getRowCount()]);
         rows = applySteps(steps.subList(0, lookupIndex), rows, run);
         if (rows.getRowCount() > 0) {
