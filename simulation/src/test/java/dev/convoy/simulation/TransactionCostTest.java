@@ -16,18 +16,18 @@ class TransactionCostTest {
   /** They leave room for the phases of timers. Lower a bound when its form becomes cheaper. */
   private static final List<Bound> BOUNDS =
       List.of(
-          new Bound("read by key", 2, 8),
-          new Bound("insert without a key", 5, 24),
-          new Bound("update by key", 8, 38),
-          new Bound("five updates", 19, 85),
-          new Bound("upsert", 8, 85),
-          new Bound("adding upsert", 8, 85),
-          new Bound("upsert in a block", 8, 85),
-          new Bound("upsert batch", 8, 85),
-          new Bound("update batch", 8, 85),
-          new Bound("merge", 8, 85),
-          new Bound("update of a range", 11, 100),
-          new Bound("mixed batch", 10, 300));
+          new Bound("read by key", 2, 6),
+          new Bound("insert without a key", 5, 16),
+          new Bound("update by key", 6, 20),
+          new Bound("five updates", 10, 50),
+          new Bound("upsert", 6, 40),
+          new Bound("adding upsert", 6, 40),
+          new Bound("upsert in a block", 6, 40),
+          new Bound("upsert batch", 6, 40),
+          new Bound("update batch", 6, 40),
+          new Bound("merge", 6, 40),
+          new Bound("update of a range", 10, 72),
+          new Bound("mixed batch", 10, 70));
 
   private record Bound(String form, int roundTripCount, int messageCount) {}
 
