@@ -241,10 +241,12 @@ final class DeferredUpsertTest {
   }
 
   /** The write takes its snapshot before its flush, which then waits for a later commit. */
-  @Test
-  void showsNoReplacedRowToTheStatementThatFlushesIt() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UPDATE parcels SET weight = 7 WHERE id = 5", "DELETE FROM parcels WHERE id = 5"})
+  void showsNoReplacedRowToTheStatementThatFlushesIt(String otherSql) throws SQLException {
     client.execute("BEGIN; " + UPSERT);
-    other.execute("BEGIN; UPDATE parcels SET weight = 7 WHERE id = 5");
+    other.execute("BEGIN; " + otherSql);
     String count = "INSERT INTO parcels SELECT 99, 'count', count(*) FROM parcels";
 
     assertThat(PendingStatement.runAfterWait(client, count, other, "COMMIT")).isEqualTo("00000");

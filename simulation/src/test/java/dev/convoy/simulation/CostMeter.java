@@ -131,15 +131,10 @@ public final class CostMeter {
     forms.put("read by key", () -> execute("SELECT * FROM t WHERE id = 1"));
     forms.put("insert without a key", () -> execute("INSERT INTO events VALUES (1)"));
     forms.put("update by key", () -> execute(increment + "= 1"));
+    forms.put("five updates", () -> executeFiveTimes("BEGIN", increment + "= "));
     forms.put(
-        "five updates",
-        () -> {
-          execute("BEGIN");
-          for (int id = 1; id <= 5; id++) {
-            execute(increment + "= " + id);
-          }
-          execute("COMMIT");
-        });
+        "five updates in one snapshot",
+        () -> executeFiveTimes("BEGIN ISOLATION LEVEL REPEATABLE READ", increment + "= "));
     forms.put("upsert", () -> execute(UPSERT.formatted(rows, "excluded.amount")));
     forms.put("adding upsert", () -> execute(UPSERT.formatted(rows, "t.amount + excluded.amount")));
     forms.put(
@@ -171,6 +166,14 @@ public final class CostMeter {
         statement.execute(sql);
       }
     }
+  }
+
+  private void executeFiveTimes(String beginSql, String sqlBeforeId) throws SQLException {
+    execute(beginSql);
+    for (int id = 1; id <= 5; id++) {
+      execute(sqlBeforeId + id);
+    }
+    execute("COMMIT");
   }
 
   private void executeBatch(String sql) throws SQLException {

@@ -6,7 +6,6 @@ import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.LockedRows;
 import dev.convoy.cluster.index.IndexProjection;
 import dev.convoy.cluster.metadata.CommitRequest;
-import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -87,11 +86,7 @@ record DeferredUpserts(
       } catch (TooLargeException _) {
         upserts.forEach(this::writeInParts);
       }
-      // The index rows are routed by the latest spread keys, which a reader must know.
-      MetadataSnapshot latest = gateway.getMetadataReader().getLatestMetadata();
-      if (!latest.catalog().schema().equals(context.getCommittedSchema())) {
-        context.setMetadata(latest);
-      }
+      context.recordUpsertReads();
     } catch (RuntimeException | Error failure) {
       if (hasStatementEnded) {
         context.getParticipants().failTransaction(SqlException.from(failure));

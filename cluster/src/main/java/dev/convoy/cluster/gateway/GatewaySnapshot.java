@@ -149,7 +149,7 @@ final class GatewaySnapshot implements Snapshot {
   public Map<Integer, CompletableFuture<Supplier<BatchSource>>> startLookups(
       TableDescriptor table, List<Integer> ordinals, Map<Integer, Batch> keysByShard) {
     if (ownWrites != null) {
-      keysByShard.values().forEach(keys -> ownWrites.writes().prepareLookup(table, keys));
+      ownWrites.writes().prepareLookup(table, keysByShard.values());
     }
     Map<Integer, KeyLookupService.Lookup> lookups = new HashMap<>();
     keysByShard.forEach(

@@ -3,11 +3,9 @@ package dev.convoy.cluster.gateway;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.PredicateBinder;
 import dev.convoy.cluster.index.IndexProjection;
-import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -18,8 +16,6 @@ import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.types.vector.KeyIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -27,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement's writes to one table and to its indexes. Thread-safe. */
 final class IndexedTableWriter {
-
-  private static final long MAX_KEY_BYTES = 1 << 20;
-
-  /** More rows pay for a round of replication, and are not worth a second search for their keys. */
-  private static final int MAX_LOCKED_INSERT_COUNT = 2048;
 
   private final WriteContext context;
   private final TableDescriptor descriptor;
@@ -44,9 +35,7 @@ final class IndexedTableWriter {
   private final List<IndexDescriptor> uniqueIndexes = new ArrayList<>();
   private volatile boolean hasDeletes;
 
-  /** The primary keys of the inserted rows; null once they are too many for the write buffer. */
-  @GuardedBy("this")
-  private @Nullable BatchBuilder insertedKeys;
+  private final WrittenKeys writtenKeys;
 
   /** {@code allIndexes} are those of the statement's catalog, in its order. */
   IndexedTableWriter(
@@ -56,10 +45,7 @@ final class IndexedTableWriter {
       MaintainedIndexes maintainedIndexes) {
     this.context = context;
     this.descriptor = descriptor;
-    insertedKeys =
-        new BatchBuilder(
-            Lists.transform(
-                descriptor.primaryKey(), ordinal -> descriptor.columns().get(ordinal).type()));
+    writtenKeys = new WrittenKeys(descriptor);
     allIndexes.stream()
         .filter(maintainedIndexes::containsIndex)
         .forEach(
@@ -79,6 +65,10 @@ final class IndexedTableWriter {
       if (index.descriptor().isUnique()) {
         uniqueIndexes.add(index.descriptor());
       }
+    }
+    if (!uniqueIndexes.isEmpty()) {
+      // A duplicate in a unique index must fail its own statement.
+      writtenKeys.discard();
     }
     addressOrdinals =
         Suppliers.memoize(
@@ -111,7 +101,7 @@ final class IndexedTableWriter {
   void insertRows(Batch rows, int shardKeyOrdinal) {
     context.awaitMemory();
     prepareUniqueIndexes();
-    recordKeys(rows);
+    writtenKeys.addInsertedRows(rows);
     table.insertRows(rows, table.computeShardIndexes(rows, shardKeyOrdinal), null);
   }
 
@@ -129,9 +119,11 @@ final class IndexedTableWriter {
               AddressedRows.appendShards(addresses, shardIndexes), addressOrdinals.get());
       indexes.forEach(index -> index.deleteRows(oldRows, newRows));
     }
-    if (newRows != null) {
+    if (newRows == null) {
+      writtenKeys.addDeletedRows(addresses);
+    } else {
       prepareUniqueIndexes();
-      recordKeys(newRows);
+      writtenKeys.addInsertedRows(newRows);
       table.insertRows(newRows, shardIndexes, addresses.getVector(0));
     }
     if (indexes.stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
@@ -139,37 +131,13 @@ final class IndexedTableWriter {
     }
   }
 
-  private synchronized void recordKeys(Batch rows) {
-    if (insertedKeys == null || descriptor.primaryKey().isEmpty()) {
-      return;
-    }
-    if (insertedKeys.getRowCount() + rows.getRowCount() > WriteBuffer.getMaxStatementRowCount()
-        || insertedKeys.getRetainedBytes() > MAX_KEY_BYTES) {
-      insertedKeys = null;
-    } else {
-      insertedKeys.appendAll(rows.selectColumns(Ints.toArray(descriptor.primaryKey())));
-    }
-  }
-
-  /** Returns the primary keys of the inserted rows, or null if the writes cannot be buffered. */
-  private synchronized @Nullable Batch findInsertedKeys() {
-    // A duplicate in a unique index must fail its own statement.
-    return insertedKeys == null || !uniqueIndexes.isEmpty() ? null : insertedKeys.toBatch();
-  }
-
-  /** Returns the read that locks the keys of a small INSERT, unless {@code locks} has them. */
+  /**
+   * Returns the read whose locks would let the writes be buffered, unless {@code locks} has them.
+   */
   @Nullable KeyedRead findMissingLocks(StatementLocks locks) {
-    Batch keys = findInsertedKeys();
-    return keys == null
-            || keys.getRowCount() == 0
-            || keys.getRowCount() > MAX_LOCKED_INSERT_COUNT
-            || hasDeletes
-            || table.hasSentRows()
-            || descriptor.distribution() != TableDistribution.SHARDED
-            || locks.containsKeys(RowKeys.hashKeys(descriptor, keys))
-            || new KeyIndex(keys).getDuplicateRow() != KeyIndex.NOT_FOUND
+    return table.hasSentRows() || descriptor.distribution() != TableDistribution.SHARDED
         ? null
-        : new KeyedRead(descriptor, descriptor.primaryKey(), keys);
+        : writtenKeys.findMissingLocks(locks);
   }
 
   /** A key must be deleted from a unique index before another row takes it. */
@@ -195,6 +163,7 @@ final class IndexedTableWriter {
   /** Queues the check that no other transaction has deleted these rows. */
   void checkRows(Batch keys) {
     context.participants().getPostponedFailure().postponeConflicts();
+    writtenKeys.discard();
     context.awaitMemory();
     table.checkRows(keys, table.computeShardIndexes(keys, 1));
   }
@@ -205,11 +174,7 @@ final class IndexedTableWriter {
    * statement has only checked rows.
    */
   List<CommitRequest.TableChange> finish(StatementLocks locks) {
-    Batch keys = findInsertedKeys();
-    long[] keyHashes =
-        keys == null
-            ? null
-            : keys.getRowCount() == 0 ? new long[0] : RowKeys.hashKeys(descriptor, keys);
+    long[] keyHashes = writtenKeys.hashInsertedKeys();
     List<ShardWrite> tableWrites = table.takeOrSendWrites();
     context.participants().await(table.getEncodingFuture());
     long[] lockedKeys =

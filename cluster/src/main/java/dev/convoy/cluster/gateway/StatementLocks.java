@@ -66,9 +66,7 @@ final class StatementLocks {
     Set<Long> deletedKeys = new HashSet<>();
     LongStream.Builder changedKeys = LongStream.builder();
     for (ShardWrite entry : writes) {
-      if (entry.write().checkedRowIds().length > 0) {
-        return null;
-      }
+
       for (long rowId : entry.write().deletedRowIds()) {
         Long key = keysByRowId.get(rowId);
         if (key == null || !deletedKeys.add(key)) {

@@ -27,6 +27,9 @@ final class TransactionContext {
   /** The snapshot of the current statement, which may have been closed. */
   private @Nullable GatewaySnapshot snapshot;
 
+  /** Whether deferred upserts have read their rows since the last read of the metadata began. */
+  private boolean isSnapshotBeforeFlush;
+
   /** Null unless the snapshot of the current statement is tentative. */
   private volatile @Nullable Confirmation confirmation;
 
@@ -143,6 +146,7 @@ final class TransactionContext {
 
   private MetadataReader.PinnedMetadata startStatementAt(MetadataReader.PinnedMetadata pinned) {
     advanceStatementNumber();
+    isSnapshotBeforeFlush = false;
     metadata = pinned.metadata();
     return pinned;
   }
@@ -219,14 +223,32 @@ final class TransactionContext {
   }
 
   /**
-   * Moves a running statement to the version at which deferred upserts have read their rows, and
-   * throws 40001 if the schema has changed. Otherwise it could see both a write of its transaction
-   * and a version of that row which another has replaced in between.
+   * Moves a running statement to the metadata with which deferred upserts were written. Throws
+   * 40001 if that has another schema.
    */
   void advanceOpenSnapshot() {
     if (snapshot != null && snapshot.isOpen() && snapshot.getVersion() != getMetadata().version()) {
       snapshot.advanceTo(getMetadata());
     }
+  }
+
+  void recordUpsertReads() {
+    isSnapshotBeforeFlush = true;
+  }
+
+  /**
+   * Call before a read without locks. The snapshot must have the commits that deferred upserts have
+   * seen, or it would show their rows beside versions that others have deleted in between.
+   */
+  void includeUpsertReads() {
+    if (isSnapshotBeforeFlush && snapshot != null && snapshot.isOpen()) {
+      if (lockWaits.isReordering()) {
+        throw SqlException.createConcurrentUpdate(null);
+      }
+      metadata = Futures.await(gateway.readMetadata());
+      isSnapshotBeforeFlush = false;
+    }
+    advanceOpenSnapshot();
   }
 
   /** The pin of the statement's earlier snapshot covers {@code later}. */

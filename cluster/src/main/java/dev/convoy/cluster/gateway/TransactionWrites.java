@@ -15,6 +15,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -256,16 +257,15 @@ final class TransactionWrites {
 
   /** See {@link Transaction#bufferWrites}. */
   void bufferWrites() {
-    if (!context.isRepeatableRead()) {
-      lockInsertedKeys();
-    }
+    lockWrittenKeys();
     finishWriters();
     if (buffer.isFull()) {
       flushBuffer();
     }
   }
 
-  private void lockInsertedKeys() {
+  /** One round of locks is cheaper than one of replication. */
+  private void lockWrittenKeys() {
     List<KeyedRead> reads =
         writers.values().stream()
             .map(writer -> writer.findMissingLocks(statementLocks))
@@ -291,7 +291,8 @@ final class TransactionWrites {
    * See {@link Transaction#lockRows}. The current statement may buffer its writes to these keys.
    */
   LockedRows lockRows(List<KeyedRead> reads, @Nullable Supplier<List<KeyedRead>> neededReads) {
-    reads.forEach(read -> prepareLookup(read.table(), read.keys()));
+    reads.forEach(read -> flushForLookup(read.table(), read.keys()));
+    context.advanceOpenSnapshot();
     AtomicReference<List<KeyedRead>> lockedReads = new AtomicReference<>(reads);
     int statementNumber = context.getStatementNumber();
     LockedRows rows =
@@ -333,7 +334,7 @@ final class TransactionWrites {
   void prepareScan() {
     context.confirmSnapshot();
     flushBuffer();
-    context.advanceOpenSnapshot();
+    context.includeUpsertReads();
   }
 
   /** Waits until the writes of the statements that have ended are prepared. */
@@ -361,13 +362,20 @@ final class TransactionWrites {
     }
   }
 
-  /** Call before the current statement reads the rows of {@code table} with {@code keys}. */
-  void prepareLookup(TableDescriptor table, Batch keys) {
+  /**
+   * Call before the current statement reads the rows of {@code table} with {@code keys}, without
+   * locks.
+   */
+  void prepareLookup(TableDescriptor table, Collection<Batch> keys) {
+    keys.forEach(batch -> flushForLookup(table, batch));
+    context.includeUpsertReads();
+  }
+
+  private void flushForLookup(TableDescriptor table, Batch keys) {
     if (!buffer.isEmpty()) {
       flushIfBuffered(RowKeys.hashKeys(table, keys));
       buffer.startLookups();
     }
-    context.advanceOpenSnapshot();
   }
 
   /**

@@ -4,6 +4,7 @@ import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
@@ -12,6 +13,8 @@ import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.UpsertAction;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.ImmutableLists;
@@ -119,6 +122,40 @@ final class WriteBufferTest {
           .hasSize(12)
           .containsExactlyInAnyOrderElementsOf(
               cluster.scanTable(snapshot, accounts.table(), List.of(0, 1)));
+    }
+  }
+
+  /** The lock request neither waits nor finds a row, so nothing shows that the row has changed. */
+  @Test
+  void hidesARowThatWasDeletedBetweenASnapshotAndItsFlush() {
+    List<Column> proposed =
+        List.of(new Column(1, "id", SqlType.BIGINT), new Column(2, "balance", SqlType.BIGINT));
+    List<Column> stored =
+        List.of(new Column(3, "id", SqlType.BIGINT), new Column(4, "balance", SqlType.BIGINT));
+    Batch input =
+        new Batch(
+            1,
+            FlatVector.of(SqlType.BIGINT, List.of(1L)),
+            FlatVector.of(SqlType.BIGINT, List.of(5L)));
+    UpsertAction action = new UpsertAction(proposed, stored, List.copyOf(proposed));
+    try (Transaction transaction = accounts.begin(1)) {
+      transaction.acquireSnapshot().close();
+      assertThat(
+              transaction.tryDeferUpsert(
+                  new DeferredUpsert(accounts.table(), input, action, Long.MAX_VALUE)))
+          .isTrue();
+
+      try (Snapshot snapshot = transaction.acquireSnapshot();
+          Transaction deleter = accounts.begin(2)) {
+        var _ = accounts.delete(deleter, 1);
+        var _ = deleter.commit();
+        TestCluster.waitUntil(
+            "the delete is resolved",
+            () -> cluster.getStore(findLeader(), 0).getPendingTransactions().isEmpty());
+        snapshot.awaitOwnWrites();
+
+        assertThat(accounts.read(snapshot)).hasSize(4).containsEntry(1L, 5L);
+      }
     }
   }
 
