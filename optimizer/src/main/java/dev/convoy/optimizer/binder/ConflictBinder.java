@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import com.google.common.collect.Iterables;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -406,6 +407,12 @@ final class ConflictBinder {
   }
 
   private static boolean containsFailure(PlanNode plan) {
+    if (plan instanceof Values values) {
+      // Nearly all cells of a batch are constants.
+      return Iterables.any(
+          Iterables.concat(values.rows()),
+          cell -> !(cell instanceof Constant) && ExpressionFailures.needsGuard(cell));
+    }
     return NodeExpressions.getExpressions(plan).stream().anyMatch(ExpressionFailures::needsGuard)
         || plan.getInputs().stream().anyMatch(ConflictBinder::containsFailure);
   }

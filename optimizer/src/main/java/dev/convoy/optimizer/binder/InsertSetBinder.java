@@ -34,6 +34,7 @@ final class InsertSetBinder extends WriteSetBinder {
 
   private int[] generatedIndexes = {};
   private final boolean hasActionParameter;
+  private final boolean hasUniqueIndex;
   // If so, the action of each row. It reads the next two in place of the columns of the join.
   private final List<ConflictBinder.Action> actions = new ArrayList<>();
   private final List<Column> existingRow;
@@ -42,6 +43,7 @@ final class InsertSetBinder extends WriteSetBinder {
   InsertSetBinder(BindingContext context, Form form) {
     super(context, form);
     hasActionParameter = hasParameter(form.onConflict());
+    hasUniqueIndex = !context.catalog.listUniqueIndexes(writes.table.tableId()).isEmpty();
     List<Integer> allOrdinals = writes.target.getOrdinals(List.of());
     existingRow = writes.createValueColumns(allOrdinals);
     proposedRow = writes.createValueColumns(allOrdinals);
@@ -113,8 +115,7 @@ final class InsertSetBinder extends WriteSetBinder {
 
   private Membership addKeys(List<List<Expression>> newRows) {
     List<Integer> keyOrdinals = writes.table.primaryKey();
-    if (!ordinals.containsAll(keyOrdinals)
-        || !context.catalog.listUniqueIndexes(writes.table.tableId()).isEmpty()) {
+    if (hasUniqueIndex || !ordinals.containsAll(keyOrdinals)) {
       return Membership.REFUSED;
     }
     PrimaryKeySet ownKeys = new PrimaryKeySet(context, writes.table);
