@@ -20,7 +20,7 @@ class TransactionCostTest {
           new Bound("insert without a key", 5, 16),
           new Bound("update by key", 6, 20),
           new Bound("five updates", 10, 50),
-          new Bound("five updates in one snapshot", 20, 100),
+          new Bound("five updates in one snapshot", 23, 80),
           new Bound("upsert", 6, 40),
           new Bound("adding upsert", 6, 40),
           new Bound("upsert in a block", 6, 40),
