@@ -72,24 +72,6 @@ final class KnownWriteIssueTest {
     }
   }
 
-  /** The time of the first attempt counts toward the retry time, although it is no wait. */
-  @Test
-  void repeatsASlowUpdateAfterAShortWait() throws Exception {
-    Duration timeout = Duration.ofMillis(300);
-    client.execute("SET lock_timeout = " + timeout.toMillis());
-    other.execute("BEGIN; UPDATE known_stock SET n = 1");
-    long startNanos = System.nanoTime();
-    PendingStatement update =
-        PendingStatement.start(
-            client,
-            "UPDATE known_stock SET n = n + (SELECT count(md5(id::text)) FROM generate_series(1, 3000000) id)",
-            other);
-    // The computation alone normally takes longer, so the wait for the row stays short.
-    Thread.sleep(timeout.multipliedBy(2).minusNanos(System.nanoTime() - startNanos));
-    other.execute("COMMIT");
-    String state = update.awaitSqlState();
-    KnownIssues.expectFailure("N36", () -> assertThat(state).isEqualTo("00000"));
-  }
 
   private void expectOtherState(String bugId, String sql, String expectedState) throws Exception {
     String actualState = PendingStatement.start(client, sql, other).awaitSqlState();

@@ -66,9 +66,9 @@ class WriteRetryTest {
     }
   }
 
-  /** The second attempt reserves its rows, and is too small to make the third reserve them. */
+  /** The second attempt locks its rows first, and then selects few. */
   @Test
-  void doesNotWaitForReservationOfItsPreviousAttempt() throws Exception {
+  void doesNotWaitForTheLocksOfItsPreviousAttempt() throws Exception {
     TestCluster cluster = TestCluster.getShared();
     try (SqlClient first = new SqlClient(cluster.connect(1));
         SqlClient second = new SqlClient(cluster.connect(1));
@@ -90,7 +90,7 @@ class WriteRetryTest {
     }
   }
 
-  /** Each small transaction has already written to the table when it meets the reservation. */
+  /** Each small transaction has already written to the table when it meets the locked rows. */
   @ParameterizedTest
   @ValueSource(
       strings = {

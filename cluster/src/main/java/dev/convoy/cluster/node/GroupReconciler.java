@@ -104,6 +104,15 @@ final class GroupReconciler {
       }
       return;
     }
+    // A leader that removes itself would lose its row locks.
+    if (groupId != Topology.METADATA_GROUP_ID
+        && !targetIds.contains(localNodeId)
+        && memberIds.stream()
+            .filter(targetIds::contains)
+            .anyMatch(
+                id -> isReadyToLead(groupId, leader, id) && transferLeadership(groupId, leader, id))) {
+      return;
+    }
     // A receiver that has seen the move cancelled since its reply may have deleted its replica.
     if (new Voters(List.of(memberIds)).mayChangeTo(targetIds, host.pollReplicas(groupId, targetIds))
         && topology.getTopology().listLiveTargetIds(groupId).equals(targetIds)

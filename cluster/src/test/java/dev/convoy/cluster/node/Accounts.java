@@ -122,6 +122,19 @@ record Accounts(TestCluster cluster, TableDescriptor table) {
     return balances;
   }
 
+  /** As {@link #lock}, and returns the address of the row. */
+  Batch lockAddress(Transaction transaction, long id) {
+    KeyedRead read =
+        new KeyedRead(
+            table,
+            List.of(0, TableDescriptor.ROW_ID_ORDINAL),
+            new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(id))));
+    try (Snapshot snapshot = transaction.acquireSnapshot()) {
+      Batch row = transaction.lockRows(snapshot, List.of(read), null).rowsByRead().getFirst().getFirst();
+      return row.selectColumns(new int[] {1, 0});
+    }
+  }
+
   void addToBalance(Transaction transaction, long id, long amount) {
     long balance = delete(transaction, id);
     insert(transaction, id, id + 1, _ -> balance + amount);

@@ -130,7 +130,7 @@ final class DataStatementRunner {
               trace,
               successor,
               context -> runChange(parsed, parameters, context, resultCheck),
-              context -> lockRowsForRetry(statement, parameters, context));
+              (context, prelocking) -> lockForRetry(statement, parameters, context, prelocking));
     } catch (SqlException failure) {
       throw trace.hidesKeyValues() ? ErrorRedaction.removeKeyValues(failure) : failure;
     }
@@ -183,12 +183,14 @@ final class DataStatementRunner {
                 activity.isWarmUp());
   }
 
-  private static void lockRowsForRetry(
-      Statement.Bindable statement, List<Constant> parameters, StatementContext context) {
-    if (context.bindStatement(statement, parameters) instanceof BoundStatement.Write write
-        && write.deletesRows()
-        && !write.skipsConflicts()) {
-      new RetryLocks(context).lockRows(write);
+  private static void lockForRetry(
+      Statement.Bindable statement, List<Constant> parameters, StatementContext context, WriteRetrier.Prelocking prelocking) {
+    if (context.bindStatement(statement, parameters) instanceof BoundStatement.Write write) {
+      if (prelocking == WriteRetrier.Prelocking.TABLE) {
+        new RetryLocks(context).lockTable(write.table());
+      } else if (write.deletesRows() && !write.skipsConflicts()) {
+        new RetryLocks(context).lockRows(write);
+      }
     }
   }
 

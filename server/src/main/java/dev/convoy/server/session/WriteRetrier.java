@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.Snapshot;
@@ -36,6 +37,14 @@ final class WriteRetrier {
   private final TransactionState transactions;
   private final StatementContexts contexts;
 
+  /** What an attempt locks before it takes its snapshot. */
+  enum Prelocking {
+    NONE,
+    /** The rows that the statement selects now. Others may qualify, and change, afterwards. */
+    ROWS,
+    TABLE
+  }
+
   WriteRetrier(
       SessionActivity activity, TransactionState transactions, StatementContexts contexts) {
     this.activity = activity;
@@ -60,7 +69,7 @@ final class WriteRetrier {
       StatementTrace trace,
       Successor successor,
       Function<StatementContext, StatementResult> write,
-      @Nullable Consumer<StatementContext> rowLocker) {
+      @Nullable BiConsumer<StatementContext, Prelocking> rowLocker) {
     trace.setEndsTransaction(
         successor == Successor.SYNC && transactions.getStatus() == TransactionStatus.IDLE);
     boolean isAutocommit = successor == Successor.SYNC && transactions.isImplicitAndUnused();
@@ -82,7 +91,7 @@ final class WriteRetrier {
     long lockWaitNanos = 0;
     // The attempts that a resharding has failed do not count toward the retry time.
     long switchNanos = 0;
-    boolean locksRowsFirst = false;
+    Prelocking prelocking = Prelocking.NONE;
     for (int retryCount = 0; ; retryCount++) {
       StatementContext context = contexts.openContext(trace);
 
@@ -92,10 +101,10 @@ final class WriteRetrier {
       ConflictReason reason;
       long previousLockWaitNanos = context.transaction().getLockWaitNanos();
       try (var _ = context.snapshot()) {
-        if (!locksRowsFirst || rowLocker == null) {
+        if (prelocking == Prelocking.NONE || rowLocker == null) {
           return runAttempt(context, write, isAutocommit);
         }
-        rowLocker.accept(context);
+        rowLocker.accept(context, prelocking);
         // REPEATABLE READ needs a later snapshot too.
         context.transaction().discardUnusedSnapshot();
         StatementContext laterContext = contexts.openContext(trace);
@@ -113,13 +122,12 @@ final class WriteRetrier {
             || (!isAutocommit && needsNewTransaction(failure, requireNonNull(savepoint)))) {
           throw failure;
         }
-        locksRowsFirst =
-            (reason == ConflictReason.CONCURRENT_UPDATE
-                    || reason == ConflictReason.STATEMENT_DEADLOCK)
-                && (retryCount > 0
-                    || trace.getRowCount()
-                        >= Limits.getLimit("rows locked for a retry", 1, MIN_LOCKED_ROW_COUNT));
-        if (hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos, switchNanos)) {
+        boolean hasExpired = hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos, switchNanos);
+        if (isRowConflict(reason) && rowLocker != null && prelocking != Prelocking.TABLE) {
+          prelocking = hasExpired ? Prelocking.TABLE : selectPrelocking(retryCount, trace);
+        } else if (!hasExpired) {
+          prelocking = isRowConflict(reason) ? prelocking : Prelocking.NONE;
+        } else {
           if (!hasShardMapChanged(context)) {
             throw failure;
           }
@@ -161,6 +169,18 @@ final class WriteRetrier {
     try (Snapshot latest = context.node().cluster().acquireSnapshot()) {
       return latest.getShardMap().version() != context.snapshot().getShardMap().version();
     }
+  }
+
+  private static boolean isRowConflict(@Nullable ConflictReason reason) {
+    return reason == ConflictReason.CONCURRENT_UPDATE
+        || reason == ConflictReason.STATEMENT_DEADLOCK;
+  }
+
+  private static Prelocking selectPrelocking(int retryCount, StatementTrace trace) {
+    return retryCount > 0
+            || trace.getRowCount() >= Limits.getLimit("rows locked for a retry", 1, MIN_LOCKED_ROW_COUNT)
+        ? Prelocking.ROWS
+        : Prelocking.NONE;
   }
 
   private StatementResult runAttempt(
@@ -206,8 +226,7 @@ final class WriteRetrier {
   }
 
   /**
-   * Even a slow statement is repeated a few times after the loss of a node and, without
-   * lock_timeout, after a concurrent update.
+   * Even a slow statement is repeated a few times after the loss of a node or a row conflict.
    */
   private boolean hasRetryTimeExpired(
       StatementTrace trace,
@@ -222,13 +241,13 @@ final class WriteRetrier {
       return retryCount >= MIN_CONFLICT_RETRY_COUNT;
     }
     long elapsedNanos = trace.getDurationNanos() - trace.getTableWaitNanos() - switchNanos;
-    long milliseconds = transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT);
-    if (milliseconds > 0) {
-      return elapsedNanos > TimeUnit.MILLISECONDS.toNanos(milliseconds);
+    if (isRowConflict(failure.getConflictReason())) {
+      return retryCount >= MIN_CONFLICT_RETRY_COUNT
+          && elapsedNanos - rowWaitNanos > DEFAULT_RETRY_TIMEOUT.toNanos();
     }
-    return elapsedNanos - rowWaitNanos > DEFAULT_RETRY_TIMEOUT.toNanos()
-        && (retryCount >= MIN_CONFLICT_RETRY_COUNT
-            || (failure.getConflictReason() != ConflictReason.CONCURRENT_UPDATE
-                && failure.getConflictReason() != ConflictReason.STATEMENT_DEADLOCK));
+    long milliseconds = transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT);
+    return milliseconds > 0
+        ? elapsedNanos > TimeUnit.MILLISECONDS.toNanos(milliseconds)
+        : elapsedNanos - rowWaitNanos > DEFAULT_RETRY_TIMEOUT.toNanos();
   }
 }

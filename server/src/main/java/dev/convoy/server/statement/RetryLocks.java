@@ -31,6 +31,11 @@ public record RetryLocks(StatementContext context) {
         return;
       }
     }
+    lockTable(table);
+  }
+
+  /** Excludes all other writers of {@code table} until the transaction ends. */
+  public void lockTable(TableDescriptor table) {
     long relationId =
         context.getCatalog().findRelation(table.schema(), table.name()).orElseThrow().relationId();
     var _ = context.acquireLock(new RelationLock(relationId, LockMode.SHARE_ROW_EXCLUSIVE), false);

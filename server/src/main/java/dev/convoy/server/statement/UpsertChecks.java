@@ -105,17 +105,9 @@ record UpsertChecks(
         || (trace.hasLastAttemptWaited()
             && trace.getRetryCount() <= MAX_CHECKED_RETRY_COUNT
             && (trace.getRetryCount() <= MAX_UNTIMED_RETRY_COUNT
-                || trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos())
-            && !hasUsedHalfOfLockTimeout());
+                || trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos()));
   }
 
-  /** The retries end at lock_timeout, and an attempt without the check must still fit. */
-  private boolean hasUsedHalfOfLockTimeout() {
-    Duration timeout = Duration.ofMillis(context.settings().getMilliseconds(Setting.LOCK_TIMEOUT));
-    return timeout.isPositive()
-        && context.trace().getDurationNanos() - context.trace().getTableWaitNanos()
-            > timeout.toNanos() / 2;
-  }
 
   /**
    * Runs {@code action}, which writes the rows, and awaits their checks. It must write only the
