@@ -195,14 +195,16 @@ class RowLockQueueTest {
         .containsExactly("21|" + 20L * length);
   }
 
-  /** The time of the first attempt is no wait for a lock. */
+  /** The attempt has run for longer than lock_timeout when its wait begins. */
   @Test
   void repeatsASlowUpdateAfterAShortWait() throws Exception {
-    client.execute("SET lock_timeout = '3s'");
+    client.execute("SET lock_timeout = '1s'");
     holder.execute("BEGIN; " + INCREMENT + "= 1");
     PendingStatement update =
         PendingStatement.assertWaits(
-            client, "UPDATE berths SET n = n + (SELECT count(*) FROM (SELECT pg_sleep(3.5)) s)", holder);
+            client,
+            "UPDATE berths SET n = n + (SELECT sign(count(md5(id::text))) FROM generate_series(1, 10000000) id)",
+            holder);
     holder.execute("COMMIT");
     update.awaitSuccess();
     assertThat(holder.queryValue("SELECT sum(n) FROM berths")).isEqualTo("101");
@@ -221,7 +223,7 @@ class RowLockQueueTest {
       """)
   void commitsOverlappingWritesByKey(int clientCount, int rowCount, int keyCount, String sql)
       throws Exception {
-    holder.execute("CREATE INDEX ON berths (n)");
+    holder.execute("CREATE INDEX ON berths (id, n)");
     int roundCount = 5;
     double retryCount = countRetries();
     List<Callable<Boolean>> writers = new ArrayList<>();

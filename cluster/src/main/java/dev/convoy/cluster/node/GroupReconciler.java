@@ -110,7 +110,7 @@ final class GroupReconciler {
         && memberIds.stream()
             .filter(targetIds::contains)
             .anyMatch(
-                id -> isReadyToLead(groupId, leader, id) && transferLeadership(groupId, leader, id))) {
+                id -> isCurrent(groupId, leader, id) && transferLeadership(groupId, leader, id))) {
       return;
     }
     // A receiver that has seen the move cancelled since its reply may have deleted its replica.
@@ -166,9 +166,10 @@ final class GroupReconciler {
   }
 
   private boolean isReadyToLead(int groupId, RunningReplica<?> leader, int nodeId) {
-    if (isSuspect.test(nodeId)) {
-      return false;
-    }
+    return !isSuspect.test(nodeId) && isCurrent(groupId, leader, nodeId);
+  }
+
+  private boolean isCurrent(int groupId, RunningReplica<?> leader, int nodeId) {
     long lastIndex = leader.getLastPosition().index();
     ReplicaStatus status = host.pollReplicas(groupId, List.of(nodeId)).get(nodeId);
     return status != null

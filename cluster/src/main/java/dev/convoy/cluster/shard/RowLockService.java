@@ -200,6 +200,8 @@ public final class RowLockService {
    * starts to pass the leadership on. No lock is granted in between. Blocks.
    */
   public boolean transferWithLocks(int groupId, BooleanSupplier transfer) {
+    // Locks that this node has inherited, and not served yet, are passed on too.
+    checkLeaderships();
     Leadership leadership = leaderships.get(groupId);
     if (leadership == null || !leadership.isLeader()) {
       return transfer.getAsBoolean();
