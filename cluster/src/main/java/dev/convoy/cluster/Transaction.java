@@ -35,6 +35,20 @@ public interface Transaction extends AutoCloseable {
   Snapshot acquireSnapshot();
 
   /**
+   * As {@link #acquireSnapshot}, for a write that can run again. Under READ COMMITTED a statement
+   * after the first may get the last snapshot that this node knows, while the latest one is on its
+   * way. {@link #lockRows} and the end of the statement's writes confirm it. Call {@link
+   * #confirmSnapshot} before any other read or side effect, and before an error is reported.
+   */
+  Snapshot acquireTentativeSnapshot();
+
+  /**
+   * Advances a tentative snapshot to the version at which its statement has started. Throws 40001
+   * if that has another schema or shard map. Does nothing for any other snapshot.
+   */
+  void confirmSnapshot();
+
+  /**
    * Locks the keys of {@code reads}, also absent ones, and returns their current rows, with the
    * writes of the earlier statements. A key that the statement does not write is released when it
    * ends. If a row has changed since the statement's {@code snapshot}, this {@linkplain
@@ -88,6 +102,19 @@ public interface Transaction extends AutoCloseable {
    * of a buffered write aborts the transaction, whatever its savepoints.
    */
   void bufferWrites();
+
+  /**
+   * Adds {@code upsert} to the write buffer, whose flush locks and reads its rows. The caller must
+   * not change its input afterwards. Returns false, and does nothing, under REPEATABLE READ or a
+   * lock timeout, if a key repeats, or if an index could refuse a row.
+   */
+  boolean tryDeferUpsert(DeferredUpsert upsert);
+
+  /**
+   * As {@link #flush}, if an upsert is deferred. A flush during a statement advances its snapshot,
+   * and throws 40001 if the schema has changed, so call this before one that cannot run again.
+   */
+  void flushDeferredUpserts();
 
   /**
    * Stores small writes as segments before they would exceed a shard's limit, which raises 54000.

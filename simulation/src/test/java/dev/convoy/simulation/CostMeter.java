@@ -31,6 +31,7 @@ public final class CostMeter {
 
   private static final int REPETITION_COUNT = 5;
   private static final int BATCH_SIZE = 100;
+  private static final int FIRST_DELETED_ID = 500;
   private static final int DATA_NODE_COUNT = 6;
   private static final int SHARD_COUNT = 6;
 
@@ -43,8 +44,9 @@ public final class CostMeter {
   private static final String UPSERT =
       "INSERT INTO t VALUES %s ON CONFLICT (id) DO UPDATE SET amount = %s";
 
-  private final World world = new World(1, 0);
+  private final World world = new World(1);
   private Connection connection;
+  private int lastDeletedId = FIRST_DELETED_ID;
 
   private interface Transaction {
     void run() throws SQLException;
@@ -141,8 +143,10 @@ public final class CostMeter {
         () -> execute("BEGIN", UPSERT.formatted(rows, "excluded.amount"), "COMMIT"));
     forms.put("upsert batch", () -> executeBatch(UPSERT.formatted("(?, 1)", "excluded.amount")));
     forms.put("update batch", () -> executeBatch(increment + "= ?"));
+
     forms.put("merge", () -> execute(merge));
     forms.put("update of a range", () -> execute(increment + "<= " + BATCH_SIZE));
+    forms.put("mixed batch", this::executeMixedBatch);
     return forms;
   }
 
@@ -171,13 +175,35 @@ public final class CostMeter {
 
   private void executeBatch(String sql) throws SQLException {
     execute("BEGIN");
+    executeBatch(sql, 1, BATCH_SIZE);
+    execute("COMMIT");
+  }
+
+  /**
+   * The batch of the live load. The driver splits its first upsert in two. The first run creates
+   * the second table, whose compactions would add messages to the other forms.
+   */
+  private void executeMixedBatch() throws SQLException {
+    String upsert = UPSERT.formatted("(?, " + lastDeletedId + ")", "excluded.amount");
+    if (lastDeletedId == FIRST_DELETED_ID) {
+      execute("CREATE TABLE u (LIKE t INCLUDING ALL)", "INSERT INTO u TABLE t");
+    }
+    execute("BEGIN");
+    executeBatch(upsert, 1, 380);
+    executeBatch("DELETE FROM t WHERE id = ?", lastDeletedId + 1, 20);
+    executeBatch(upsert.replace("INTO t", "INTO u"), 1, 95);
+    executeBatch("DELETE FROM u WHERE id = ?", lastDeletedId + 1, 5);
+    execute("COMMIT");
+    lastDeletedId += 20;
+  }
+
+  private void executeBatch(String sql, int firstId, int rowCount) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int id = 1; id <= BATCH_SIZE; id++) {
+      for (int id = firstId; id < firstId + rowCount; id++) {
         statement.setLong(1, id);
         statement.addBatch();
       }
       statement.executeBatch();
     }
-    execute("COMMIT");
   }
 }

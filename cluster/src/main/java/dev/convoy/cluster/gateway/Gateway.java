@@ -216,6 +216,7 @@ public final class Gateway {
 
   long commit(CommitRequest request) {
     long version = committer.commit(request);
+
     commitCount.increment();
     return version;
   }

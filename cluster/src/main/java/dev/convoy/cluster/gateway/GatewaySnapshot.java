@@ -32,6 +32,8 @@ final class GatewaySnapshot implements Snapshot {
   private final MetadataReader.PinnedMetadata pinned;
   private volatile MetadataSnapshot metadata;
   private volatile long privateVersion;
+  private volatile boolean isOpen = true;
+  private volatile boolean isTentative;
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
@@ -168,6 +170,10 @@ final class GatewaySnapshot implements Snapshot {
   }
 
   private GroupReadToken createReadToken(int groupId) {
+    if (isTentative) {
+      throw new SqlException(
+          SqlState.INTERNAL_ERROR, "shard " + groupId + " is read in a tentative snapshot");
+    }
     return new GroupReadToken(
         groupId,
         ownWrites == null
@@ -185,7 +191,7 @@ final class GatewaySnapshot implements Snapshot {
   @Override
   public void awaitOwnWrites() {
     if (ownWrites != null) {
-      ownWrites.writes().flushBuffer();
+      ownWrites.writes().prepareScan();
     }
   }
 
@@ -201,6 +207,20 @@ final class GatewaySnapshot implements Snapshot {
     return catalog.schema();
   }
 
+  void markTentative() {
+    isTentative = true;
+  }
+
+  /** As {@link #advanceTo}, for a tentative snapshot. */
+  void confirmAt(MetadataSnapshot latest) {
+    advanceTo(latest);
+    isTentative = false;
+  }
+
+  boolean isOpen() {
+    return isOpen;
+  }
+
   @Override
   public void addEndListener(Consumer<SqlException> listener) {
     pinned.pin().addEndListener(listener);
@@ -208,6 +228,7 @@ final class GatewaySnapshot implements Snapshot {
 
   @Override
   public void close() {
+    isOpen = false;
     pinned.pin().close();
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.KeyedRead;
 import dev.convoy.cluster.LockedRows;
@@ -86,23 +87,45 @@ final class GatewayTransaction implements Transaction {
   }
 
   private boolean isTableWritten(long tableId) {
-    return writes.hasChanges(tableId);
+    return writes.getTables().hasChanges(tableId);
   }
 
   @Override
   public Snapshot acquireSnapshot() {
-    writes.finishStatement();
-    MetadataReader.PinnedMetadata pinned =
+    return openSnapshot(
         context.getLockWaits().isReordering()
-            ? startStatementInLastSnapshot()
-            : context.startStatement();
+            ? this::startStatementInLastSnapshot
+            : context::startStatement);
+  }
+
+  @Override
+  public Snapshot acquireTentativeSnapshot() {
+    return openSnapshot(context::startTentativeStatement);
+  }
+
+  @Override
+  public void confirmSnapshot() {
+    context.confirmSnapshot();
+  }
+
+  private Snapshot openSnapshot(Supplier<MetadataReader.PinnedMetadata> statementStarter) {
+    writes.finishStatement();
+    MetadataReader.PinnedMetadata pinned = statementStarter.get();
     try {
       schema.startStatement();
       if (!context.isRepeatableRead()) {
-        writes.checkWrittenTables();
+        writes.getTables().checkWrittenTables();
       }
-      return new GatewaySnapshot(
-          gateway, pinned, context.findParticipants().map(this::describeOwnWrites).orElse(null));
+      GatewaySnapshot snapshot =
+          new GatewaySnapshot(
+              gateway,
+              pinned,
+              context.findParticipants().map(this::describeOwnWrites).orElse(null));
+      if (context.isSnapshotTentative()) {
+        snapshot.markTentative();
+      }
+      context.setSnapshot(snapshot);
+      return snapshot;
     } catch (SqlException e) {
       pinned.pin().close();
       throw checkLocksAfterConflict(e);
@@ -142,7 +165,7 @@ final class GatewayTransaction implements Transaction {
       return Set.of();
     }
     Set<Long> tableIds =
-        writes.listChanges().stream()
+        writes.getTables().listChanges().stream()
             .filter(change -> change.insertedRowCount() > 0)
             .map(CommitRequest.TableChange::tableId)
             .collect(Collectors.toCollection(HashSet::new));
@@ -159,19 +182,8 @@ final class GatewayTransaction implements Transaction {
       Snapshot snapshot,
       List<KeyedRead> keyedReads,
       @Nullable Supplier<List<KeyedRead>> neededReads) {
-    Participants participants = context.getParticipants();
-    keyedReads.forEach(read -> writes.prepareLookup(read.table(), read.keys()));
-    int statementNumber = context.getStatementNumber();
-    LockedRows rows =
-        participants
-            .getRowLocks()
-            .lockStatementRows(
-                statementNumber,
-                context.getMetadata(),
-                keyedReads,
-                (metadata, groupId) ->
-                    participants.createReadToken(metadata, groupId, statementNumber),
-                neededReads);
+    LockedRows rows = writes.lockRows(keyedReads, neededReads);
+    context.confirmSnapshot();
     if (rows.hasChanged()) {
       if (context.getLockWaits().isReordering()) {
         throw SqlException.createChangedLockedRow();
@@ -204,6 +216,16 @@ final class GatewayTransaction implements Transaction {
       reads.checkDelete(table.tableId());
     }
     writes.updateRows(table, addresses, newRows);
+  }
+
+  @Override
+  public boolean tryDeferUpsert(DeferredUpsert upsert) {
+    return !reads.mayRefuseDelete(upsert.table().tableId()) && writes.tryDeferUpsert(upsert);
+  }
+
+  @Override
+  public void flushDeferredUpserts() {
+    writes.flushDeferredUpserts();
   }
 
   @Override
@@ -378,6 +400,9 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void setReordering(boolean isReordering) {
+    if (isReordering) {
+      context.confirmSnapshot();
+    }
     context.getLockWaits().setReordering(isReordering);
   }
 
@@ -411,7 +436,7 @@ final class GatewayTransaction implements Transaction {
     return new SavedState(
         context.getStatementNumber(),
         schema.getChangeCount(),
-        !writes.listChanges().isEmpty(),
+        !writes.getTables().listChanges().isEmpty(),
         locks.getLockCount(),
         reads.getRemovalCount());
   }
@@ -430,6 +455,7 @@ final class GatewayTransaction implements Transaction {
   public void rollbackToSavepoint(Savepoint target) {
     context.requireOpen();
     SavedState savepoint = (SavedState) target;
+    context.discardConfirmation();
     writes.rollBack(savepoint.statementNumber());
     context
         .findRowLocks()
@@ -458,7 +484,7 @@ final class GatewayTransaction implements Transaction {
   public OptionalLong commit() {
     try {
       writes.flushForCommit();
-      if (writes.listChanges().isEmpty() && schema.getChangeCount() == 0) {
+      if (writes.getTables().listChanges().isEmpty() && schema.getChangeCount() == 0) {
         locks.requireLoggedLocks();
         commit.markEmpty();
         return OptionalLong.empty();
@@ -480,7 +506,7 @@ final class GatewayTransaction implements Transaction {
     for (long relationId : locks.listExclusiveRelationIds()) {
       if (schema.getSchema().findRelation(relationId).orElse(null)
               instanceof RelationDescriptor.Table table
-          && writes.hasChanges(table.descriptor().tableId())) {
+          && writes.getTables().hasChanges(table.descriptor().tableId())) {
         schema.changeSchema(
             new SchemaChange.Put(
                 CatalogMap.EXCLUSIVE_WRITERS.createEntry(

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.convoy.cluster.HorizonStatus;
 import dev.convoy.cluster.lock.NodeLockTable;
 import dev.convoy.cluster.metadata.Heartbeat;
@@ -12,6 +13,7 @@ import dev.convoy.types.SqlException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +42,10 @@ final class MetadataReader {
 
   /** The era of the metadata group in which {@link #metadata} was read. */
   private volatile long metadataEra;
+
+  /** The greatest version in a result of {@link #describeOldestSnapshot}. */
+  @GuardedBy("this")
+  private long releasedVersion;
 
   /** Keeps the horizon at or below a version, until it is closed or its owner is ended. */
   final class Pin implements AutoCloseable {
@@ -105,6 +111,14 @@ final class MetadataReader {
     return new PinnedMetadata(pinned, new Pin(pinned.version(), owner));
   }
 
+  /** Pins the last result of a read, unless this node has allowed the horizon to pass it. */
+  synchronized Optional<PinnedMetadata> tryPinLatest(SnapshotOwner owner) {
+    MetadataSnapshot latest = metadata;
+    return metadataEra == client.getEra() && latest.version() >= releasedVersion
+        ? Optional.of(pin(latest, owner))
+        : Optional.empty();
+  }
+
   MetadataSnapshot getLatestMetadata() {
     return metadata;
   }
@@ -125,6 +139,7 @@ final class MetadataReader {
         oldest = pin;
       }
     }
+    releasedVersion = Math.max(releasedVersion, version);
     return oldest == null
         ? Heartbeat.OldestSnapshot.ofVersion(version)
         : new Heartbeat.OldestSnapshot(

@@ -94,21 +94,24 @@ final class RowLocks {
    * rolled back. Until this returns, another request may take some of them, which only prolongs the
    * call.
    *
-   * <p>The requests leave with {@code metadata}. The rows also include the commits of {@code
-   * snapshot}, which may still be on its way. Afterwards this node's latest metadata has the commit
-   * of each row that has changed.
+   * <p>Afterwards this node's latest metadata has the commit of each row that has changed since
+   * {@code metadata}. A deposed leader may return older rows, which the prepares then notice.
    */
   LockedRows lockRows(
-      int statementNumber,
-      MetadataSnapshot metadata,
-      List<KeyedRead> reads,
-      CompletableFuture<MetadataSnapshot> snapshot,
-      TokenFactory tokens) {
-    return lockRows(statementNumber, metadata, reads, snapshot, tokens, false, null);
+      int statementNumber, MetadataSnapshot metadata, List<KeyedRead> reads, TokenFactory tokens) {
+    return lockRows(
+        statementNumber,
+        metadata,
+        reads,
+        CompletableFuture.completedFuture(metadata),
+        tokens,
+        false,
+        null);
   }
 
   /**
-   * As the other form. The end of the statement releases the keys that it has not {@linkplain
+   * As {@link #lockRows}. The rows also include the commits of {@code snapshot}, which may still be
+   * on its way. The end of the statement releases the keys that it has not {@linkplain
    * #recordWrites written}. See {@link dev.convoy.cluster.Transaction#lockRows} for {@code
    * neededReads}.
    */
@@ -116,16 +119,10 @@ final class RowLocks {
       int statementNumber,
       MetadataSnapshot metadata,
       List<KeyedRead> reads,
+      CompletableFuture<MetadataSnapshot> snapshot,
       TokenFactory tokens,
       @Nullable Supplier<List<KeyedRead>> neededReads) {
-    return lockRows(
-        statementNumber,
-        metadata,
-        reads,
-        CompletableFuture.completedFuture(metadata),
-        tokens,
-        true,
-        neededReads);
+    return lockRows(statementNumber, metadata, reads, snapshot, tokens, true, neededReads);
   }
 
   private LockedRows lockRows(
@@ -139,7 +136,7 @@ final class RowLocks {
     long rank = client.createRank();
     RowLockRequest replaced = null;
     while (true) {
-      LockedReads plan = new LockedReads(reads, metadata, tokens);
+      LockedReads plan = new LockedReads(reads, metadata, tokens, !isForStatement);
       RowLockRequest request = startRequest(statementNumber, rank, plan.getTargets());
       if (replaced != null) {
         releaseRequest(replaced);

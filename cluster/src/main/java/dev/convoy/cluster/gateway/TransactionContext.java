@@ -5,9 +5,11 @@ import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.LostColumns;
+import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of a transaction share: the current statement, its snapshot, and the shards. */
@@ -21,6 +23,13 @@ final class TransactionContext {
   private long lossBoundary;
 
   private MetadataReader.@Nullable PinnedMetadata repeatableMetadata;
+
+  /** The snapshot of the current statement, which may have been closed. */
+  private @Nullable GatewaySnapshot snapshot;
+
+  /** Null unless the snapshot of the current statement is tentative. */
+  private volatile @Nullable Confirmation confirmation;
+
   private volatile @Nullable Participants participants;
   private final LockWaits lockWaits = new LockWaits();
   private final SnapshotOwner snapshotOwner = new SnapshotOwner(0);
@@ -37,6 +46,10 @@ final class TransactionContext {
   private int statementNumber = 1;
   private boolean isClosed;
 
+  /** {@code read} began after its statement, which is bound in {@code tentative}. */
+  private record Confirmation(
+      MetadataSnapshot tentative, CompletableFuture<MetadataSnapshot> read) {}
+
   TransactionContext(Gateway gateway, IsolationLevel isolationLevel) {
     this.gateway = gateway;
     this.isolationLevel = isolationLevel;
@@ -48,6 +61,7 @@ final class TransactionContext {
     hadUsedSnapshot = hasUsedSnapshot;
     hasUsedSnapshot = true;
     if (isolationLevel == IsolationLevel.READ_COMMITTED) {
+      hasReadLatestMetadata = true;
       return startStatementAtLatestVersion();
     }
     MetadataReader reader = gateway.getMetadataReader();
@@ -56,6 +70,70 @@ final class TransactionContext {
       repeatableMetadata = reader.readPinned(snapshotOwner);
     }
     return startStatementAt(reader.pin(repeatableMetadata.metadata(), snapshotOwner));
+  }
+
+  /** See {@link dev.convoy.cluster.Transaction#acquireTentativeSnapshot}. */
+  MetadataReader.PinnedMetadata startTentativeStatement() {
+    MetadataReader reader = gateway.getMetadataReader();
+    // The first statement would miss the previous commit of its own session, and wait for its
+    // locks.
+    // A logged lock announces a schema change, after which a name may denote another table.
+    MetadataReader.PinnedMetadata pinned =
+        isolationLevel != IsolationLevel.READ_COMMITTED
+                || metadata == null
+                || gateway.getLockClient().getTable().hasLoggedRequests()
+            ? null
+            : reader.tryPinLatest(snapshotOwner).orElse(null);
+    if (pinned == null) {
+      return startStatement();
+    }
+    hadUsedSnapshot = hasUsedSnapshot;
+    hasUsedSnapshot = true;
+    hasReadLatestMetadata = true;
+    confirmation = new Confirmation(pinned.metadata(), reader.read());
+    return startStatementAt(pinned);
+  }
+
+  boolean isSnapshotTentative() {
+    return confirmation != null;
+  }
+
+  /**
+   * Returns metadata with all commits that were acknowledged before the current statement began.
+   */
+  CompletableFuture<MetadataSnapshot> getConfirmedMetadata() {
+    Confirmation pending = confirmation;
+    return pending == null ? CompletableFuture.completedFuture(getMetadata()) : pending.read();
+  }
+
+  /**
+   * See {@link dev.convoy.cluster.Transaction#confirmSnapshot}. A failure repeats until a rollback.
+   */
+  void confirmSnapshot() {
+    Confirmation pending = confirmation;
+    if (pending == null) {
+      return;
+    }
+    MetadataSnapshot latest = Futures.await(pending.read());
+    if (!latest.catalog().schema().equals(pending.tentative().catalog().schema())
+        || !latest.shardMap().equals(pending.tentative().shardMap())) {
+      throw SqlException.createConflict(
+          ConflictReason.OUTDATED_SCHEMA,
+          "could not serialize access due to a concurrent schema change",
+          null);
+    }
+    confirmation = null;
+    if (latest.version() >= getMetadata().version()) {
+      metadata = latest;
+    }
+    if (snapshot != null) {
+      snapshot.confirmAt(getMetadata());
+    }
+  }
+
+  /** Call when the current statement is rolled back. */
+  void discardConfirmation() {
+    confirmation = null;
   }
 
   /** As {@link #startStatement} under READ COMMITTED, whatever the isolation level. */
@@ -120,6 +198,35 @@ final class TransactionContext {
       metadata = Futures.await(gateway.readMetadata());
     }
     return metadata;
+  }
+
+  /**
+   * Pins the snapshot of the current statement. If that has ended, takes the last one that this
+   * node knows, and reads the metadata only if the horizon may have passed that.
+   */
+  MetadataReader.Pin pinMetadata() {
+    MetadataReader reader = gateway.getMetadataReader();
+    MetadataReader.PinnedMetadata pinned =
+        snapshot != null && snapshot.isOpen()
+            ? reader.pin(getMetadata(), snapshotOwner)
+            : reader.tryPinLatest(snapshotOwner).orElseGet(() -> reader.readPinned(snapshotOwner));
+    metadata = pinned.metadata();
+    return pinned.pin();
+  }
+
+  void setSnapshot(GatewaySnapshot current) {
+    snapshot = current;
+  }
+
+  /**
+   * Moves a running statement to the version at which deferred upserts have read their rows, and
+   * throws 40001 if the schema has changed. Otherwise it could see both a write of its transaction
+   * and a version of that row which another has replaced in between.
+   */
+  void advanceOpenSnapshot() {
+    if (snapshot != null && snapshot.isOpen() && snapshot.getVersion() != getMetadata().version()) {
+      snapshot.advanceTo(getMetadata());
+    }
   }
 
   /** The pin of the statement's earlier snapshot covers {@code later}. */

@@ -1,36 +1,45 @@
 package dev.convoy.cluster.gateway;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cluster.DeferredUpsert;
+import dev.convoy.cluster.KeyedRead;
+import dev.convoy.cluster.LockedRows;
 import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.CommitRequest;
-import dev.convoy.cluster.schema.CatalogContents;
+import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that one transaction inserts and deletes. */
+/**
+ * Passes the rows of one transaction's statements to their writers, and flushes its {@link
+ * WriteBuffer} before a statement reads or writes a row that the buffer may hold.
+ */
 final class TransactionWrites {
   private final Gateway gateway;
   private final TransactionContext context;
   private final TransactionSchema schema;
   private final MaintainedIndexes maintainedIndexes;
+
   private final WriteMemory.Account memory;
   private final Executor encoder;
 
@@ -39,23 +48,11 @@ final class TransactionWrites {
   /** The writers of the current statement, by table id. */
   private final Map<Long, IndexedTableWriter> writers = new ConcurrentHashMap<>();
 
-  private final TableChanges changes = new TableChanges();
-  private final Map<Long, CommitRequest.TableChange> tableChanges = changes.getTotals();
+  private final WrittenTables tables;
+  private final WriteBuffer buffer;
+  private final DeferredUpserts upserts;
+
   private final StatementLocks statementLocks = new StatementLocks();
-
-  /** Null until the transaction writes. */
-  private volatile @Nullable WriteBuffer buffer;
-
-  private volatile @Nullable Long shardMapVersion;
-
-  /** The number of shards that hold each row of a written replicated table, by table id. */
-  private final Map<Long, Integer> copyCounts = new ConcurrentHashMap<>();
-
-  /** The written indexes that were dropped. Their rows stay on the shards, and do not count. */
-  private final Set<Long> droppedIndexIds = new HashSet<>();
-
-  /** The names of the written tables that other transactions can drop, by table id. */
-  private final Map<Long, String> committedTableNames = new ConcurrentHashMap<>();
 
   TransactionWrites(
       Gateway gateway,
@@ -64,20 +61,28 @@ final class TransactionWrites {
       MaintainedIndexes maintainedIndexes,
       WriteMemory.Account memory,
       Executor encoder) {
+
     this.gateway = gateway;
     this.context = context;
     this.schema = schema;
     this.maintainedIndexes = maintainedIndexes;
     this.memory = memory;
     this.encoder = encoder;
+    tables = new WrittenTables(context);
+    buffer = new WriteBuffer(context::getParticipants, gateway.getMetadataReader(), memory);
+    upserts = new DeferredUpserts(gateway, context, schema, this, buffer);
+  }
+
+  WrittenTables getTables() {
+    return tables;
   }
 
   void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
-      if (!table.primaryKey().isEmpty() && !isBufferEmpty()) {
-        flushIfBuffered(RowKeys.hashRows(table, rows));
-      }
       if (!table.primaryKey().isEmpty()) {
+        if (!buffer.isEmpty()) {
+          flushIfBuffered(RowKeys.hashRows(table, rows));
+        }
         context.getParticipants().getRowLocks().recordWrites(() -> RowKeys.hashRows(table, rows));
       }
       getWriter(table).insertRows(rows, table.shardKey());
@@ -140,13 +145,15 @@ final class TransactionWrites {
   OptionalLong tryDeleteRange(
       TableDescriptor table, int ordinal, long minimum, long maximum, Runnable checkReads) {
     context.requireOpen();
+    context.confirmSnapshot();
     List<IndexState> indexes = schema.getSchema().listIndexes(table.tableId());
-    if (hasChanges(table.tableId())
+    if (tables.hasChanges(table.tableId())
         || writers.containsKey(table.tableId())
         || !RangeDeleter.isApplicable(table, ordinal, indexes)) {
       return OptionalLong.empty();
     }
-    flushBuffer();
+    prepareScan();
+
     Runnable beforeWrite =
         () -> {
           checkReads.run();
@@ -161,38 +168,22 @@ final class TransactionWrites {
   }
 
   void recordChange(CommitRequest.TableChange change) {
-    changes.addChange(context.getStatementNumber(), change);
-  }
-
-  List<Integer> listPreparedShardIds() {
-    return context.getParticipants().listPrepared().stream()
-        .map(CommitRequest.Participant::shardId)
-        .toList();
-  }
-
-  /** Returns the version of the shard map that routes all writes, or null before the first one. */
-  @Nullable Long getShardMapVersion() {
-    return shardMapVersion;
-  }
-
-  /** Throws 40001 if the current statement's shard map is not the one of the earlier writes. */
-  private void requireUnchangedShardMap() {
-    Long writtenVersion = shardMapVersion;
-    if (writtenVersion != null) {
-      context.getMetadata().shardMap().requireVersion(writtenVersion);
-    }
+    tables.addChange(context.getStatementNumber(), change);
   }
 
   WriteContext createWriteContext() {
-    requireUnchangedShardMap();
-    shardMapVersion = context.getMetadata().shardMap().version();
+    return createWriteContext(context::getStatementNumber);
+  }
+
+  private WriteContext createWriteContext(IntSupplier statementNumber) {
+    tables.recordShardMap();
     return new WriteContext(
         gateway,
         context.getParticipants(),
-        getBuffer(),
+        buffer,
         memory,
         lastWriteNumber,
-        context::getStatementNumber,
+        statementNumber,
         context.getMetadata(),
         this::spreadKeys,
         encoder);
@@ -200,20 +191,29 @@ final class TransactionWrites {
 
   private IndexedTableWriter getWriter(TableDescriptor table) {
     context.requireOpen();
+    context.advanceOpenSnapshot();
     return writers.computeIfAbsent(
-        table.tableId(),
-        tableId -> {
-          List<IndexState> indexes = schema.getSchema().listIndexes(tableId);
-          maintainedIndexes.recordWrite(tableId, indexes);
-          if (table.distribution() == TableDistribution.REPLICATED) {
-            copyCounts.put(tableId, context.getMetadata().shardMap().shardCount());
-          }
-          context
-              .getCommittedSchema()
-              .findTable(tableId)
-              .ifPresent(committed -> committedTableNames.put(tableId, committed.name()));
-          return new IndexedTableWriter(createWriteContext(), table, indexes, maintainedIndexes);
-        });
+        table.tableId(), _ -> createWriter(table, context::getStatementNumber));
+  }
+
+  IndexedTableWriter createWriter(TableDescriptor table, IntSupplier statementNumber) {
+    List<IndexState> indexes = schema.getSchema().listIndexes(table.tableId());
+    maintainedIndexes.recordWrite(table.tableId(), indexes);
+    tables.addTable(table);
+    return new IndexedTableWriter(
+        createWriteContext(statementNumber), table, indexes, maintainedIndexes);
+  }
+
+  /** See {@link Transaction#tryDeferUpsert}. */
+  boolean tryDeferUpsert(DeferredUpsert upsert) {
+    context.requireOpen();
+    if (!upserts.canDefer(upsert)) {
+      return false;
+    }
+    long[] keyHashes = RowKeys.hashRows(upsert.table(), upsert.input());
+    flushIfBuffered(keyHashes);
+    upserts.addUpsert(new WriteBuffer.Upsert(context.getStatementNumber(), keyHashes, upsert));
+    return true;
   }
 
   private IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys) {
@@ -228,23 +228,6 @@ final class TransactionWrites {
     }
   }
 
-  private synchronized WriteBuffer getBuffer() {
-    WriteBuffer current = buffer;
-    if (current == null) {
-      current = new WriteBuffer(context.getParticipants(), gateway.getMetadataReader(), memory);
-      buffer = current;
-    }
-    return current;
-  }
-
-  private Optional<WriteBuffer> findBuffer() {
-    return Optional.ofNullable(buffer);
-  }
-
-  private boolean isBufferEmpty() {
-    return findBuffer().map(WriteBuffer::isEmpty).orElse(true);
-  }
-
   /** Ends the current statement. Its writes are prepared, unless it has buffered them. */
   void finishStatement() {
     if (writers.isEmpty()) {
@@ -257,6 +240,7 @@ final class TransactionWrites {
   /** Waits until each write of the current statement is buffered or prepared. */
   private void finishWriters() {
     context.requireOpen();
+    context.confirmSnapshot();
     Participants participants = context.findParticipants().orElse(null);
     if (participants == null) {
       return;
@@ -267,15 +251,69 @@ final class TransactionWrites {
     statementLocks.clear();
     participants.await(participants.drain());
     memory.releaseShare();
-    findBuffer().ifPresent(WriteBuffer::finishLookups);
+    buffer.finishLookups();
   }
 
   /** See {@link Transaction#bufferWrites}. */
   void bufferWrites() {
+    if (!context.isRepeatableRead()) {
+      lockInsertedKeys();
+    }
     finishWriters();
-    if (findBuffer().filter(WriteBuffer::isFull).isPresent()) {
+    if (buffer.isFull()) {
       flushBuffer();
     }
+  }
+
+  private void lockInsertedKeys() {
+    List<KeyedRead> reads =
+        writers.values().stream()
+            .map(writer -> writer.findMissingLocks(statementLocks))
+            .filter(Objects::nonNull)
+            .toList();
+    if (!reads.isEmpty()) {
+      // The prepares check these keys, so the snapshot need not be confirmed first.
+      statementLocks.addReads(reads, lockUntilEnd(context.getStatementNumber(), reads));
+    }
+  }
+
+  /** See {@link RowLocks#lockRows}. The rows include the writes before {@code statementNumber}. */
+  LockedRows lockUntilEnd(int statementNumber, List<KeyedRead> reads) {
+    buffer.startLookups();
+    MetadataSnapshot metadata = context.getMetadata();
+    return context
+        .getParticipants()
+        .getRowLocks()
+        .lockRows(statementNumber, metadata, reads, createTokenFactory(statementNumber));
+  }
+
+  /**
+   * See {@link Transaction#lockRows}. The current statement may buffer its writes to these keys.
+   */
+  LockedRows lockRows(List<KeyedRead> reads, @Nullable Supplier<List<KeyedRead>> neededReads) {
+    reads.forEach(read -> prepareLookup(read.table(), read.keys()));
+    AtomicReference<List<KeyedRead>> lockedReads = new AtomicReference<>(reads);
+    int statementNumber = context.getStatementNumber();
+    LockedRows rows =
+        context
+            .getParticipants()
+            .getRowLocks()
+            .lockStatementRows(
+                statementNumber,
+                context.getMetadata(),
+                reads,
+                context.getConfirmedMetadata(),
+                createTokenFactory(statementNumber),
+                neededReads == null
+                    ? null
+                    : () -> lockedReads.updateAndGet(_ -> neededReads.get()));
+    statementLocks.addReads(requireNonNull(lockedReads.get()), rows);
+    return rows;
+  }
+
+  private RowLocks.TokenFactory createTokenFactory(int readingStatement) {
+    Participants participants = context.getParticipants();
+    return (metadata, groupId) -> participants.createReadToken(metadata, groupId, readingStatement);
   }
 
   /** Waits until all writes are prepared. */
@@ -287,91 +325,68 @@ final class TransactionWrites {
   /** As {@link #flush}, once no statement can be rolled back. */
   void flushForCommit() {
     finishWriters();
-    findBuffer().ifPresent(WriteBuffer::sendMergedWrites);
+    upserts.evaluateUpserts();
+    buffer.sendMergedWrites();
+  }
+
+  /** Call before the current statement reads rows that it does not name by key. */
+  void prepareScan() {
+    context.confirmSnapshot();
+    flushBuffer();
+    context.advanceOpenSnapshot();
   }
 
   /** Waits until the writes of the statements that have ended are prepared. */
-  void flushBuffer() {
-    findBuffer().ifPresent(WriteBuffer::sendWrites);
+  private void flushBuffer() {
+    Long reorderedVersion =
+        context.getLockWaits().isReordering() ? context.getMetadata().version() : null;
+    upserts.evaluateUpserts();
+    buffer.sendWrites();
+    if (reorderedVersion != null && context.getMetadata().version() != reorderedVersion) {
+      // Statements that run out of order must all read one snapshot.
+      throw SqlException.createChangedLockedRow();
+    }
+  }
+
+  /** See {@link Transaction#flushDeferredUpserts}. */
+  void flushDeferredUpserts() {
+    if (!buffer.listUpserts().isEmpty()) {
+      flush();
+    }
   }
 
   private void flushIfBuffered(long[] keyHashes) {
-    if (getBuffer().containsAnyKey(keyHashes)) {
+    if (buffer.containsAnyKey(keyHashes)) {
       flushBuffer();
     }
   }
 
   /** Call before the current statement reads the rows of {@code table} with {@code keys}. */
   void prepareLookup(TableDescriptor table, Batch keys) {
-    if (!isBufferEmpty()) {
+    if (!buffer.isEmpty()) {
       flushIfBuffered(RowKeys.hashKeys(table, keys));
-      getBuffer().startLookups();
+      buffer.startLookups();
     }
+    context.advanceOpenSnapshot();
   }
 
   /**
    * Returns whether the shards have all writes of the statements before {@code statementNumber}.
    */
   boolean isFlushedBefore(int statementNumber) {
-    return findBuffer().map(current -> current.isEmptyBefore(statementNumber)).orElse(true);
+    return buffer.isEmptyBefore(statementNumber);
   }
 
-  /**
-   * Throws 40001 if the current statement would not see earlier writes, because the shard map has
-   * changed, or their table has been dropped or truncated. Their lock prevents that until the epoch
-   * ends.
-   */
-  void checkWrittenTables() {
-    if (!tableChanges.isEmpty()) {
-      requireUnchangedShardMap();
-    }
-    committedTableNames.forEach(
-        (tableId, name) -> {
-          if (hasChanges(tableId) && context.getCommittedSchema().findTable(tableId).isEmpty()) {
-            throw CatalogContents.createConcurrentChangeFailure(name);
-          }
-        });
-  }
-
-  /** Returns whether a statement that has ended has changed {@code tableId}. */
-  boolean hasChanges(long tableId) {
-    return tableChanges.containsKey(tableId);
-  }
-
-  /** Returns the writes of the statements that have ended, in the order of their table ids. */
-  List<CommitRequest.TableChange> listChanges() {
-    return List.copyOf(tableChanges.values());
-  }
-
+  /** Includes the indexes that the deferred upserts will change. */
   Set<Long> getChangedTableIds() {
-    return Set.copyOf(tableChanges.keySet());
-  }
-
-  void removeChanges(long tableId) {
-    changes.removeTable(tableId);
-    droppedIndexIds.add(tableId);
-  }
-
-  /** See {@link CommitVerifier}. Call once no write is in flight or buffered. */
-  void verifyWrites() {
-    Participants participants = context.getParticipants();
-    CommitVerifier.verifyRowCounts(
-        Maps.transformValues(tableChanges, this::multiplyByCopyCount),
-        Lists.transform(
-            participants.listAcceptedChanges(),
-            accepted -> Maps.filterKeys(accepted, tableId -> !droppedIndexIds.contains(tableId))));
-    Long mapVersion = shardMapVersion;
-    if (mapVersion != null) {
-      CommitVerifier.verifyFingerprints(gateway, participants, mapVersion);
+    Set<Long> tableIds = new HashSet<>(tables.getTableIds());
+    for (WriteBuffer.Upsert entry : buffer.listUpserts()) {
+      schema
+          .getSchema()
+          .listIndexes(entry.upsert().table().tableId())
+          .forEach(index -> tableIds.add(index.descriptor().getIndexId()));
     }
-  }
-
-  private CommitRequest.TableChange multiplyByCopyCount(CommitRequest.TableChange change) {
-    int copyCount = copyCounts.getOrDefault(change.tableId(), 1);
-    return new CommitRequest.TableChange(
-        change.tableId(),
-        copyCount * change.insertedRowCount(),
-        copyCount * change.deletedRowCount());
+    return tableIds;
   }
 
   /** Discards the writes from {@code firstStatement} on. */
@@ -382,21 +397,18 @@ final class TransactionWrites {
     Participants participants = context.findParticipants().orElse(null);
     if (participants != null) {
       participants.stopStatement();
-      findBuffer().ifPresent(current -> current.discardStatements(firstStatement));
+      buffer.discardStatements(firstStatement);
       participants.rollBack(firstStatement, context.getStatementNumber());
-      findBuffer().ifPresent(WriteBuffer::finishLookups);
+      buffer.finishLookups();
     }
-    changes.removeStatements(firstStatement);
-    maintainedIndexes.retainTables(tableChanges.keySet());
-    if (tableChanges.isEmpty()) {
-      shardMapVersion = null;
-    }
+    tables.removeStatements(firstStatement);
+    maintainedIndexes.retainTables(tables.getTableIds());
     memory.releaseShare();
   }
 
   void close() {
     writers.clear();
-    findBuffer().ifPresent(WriteBuffer::close);
+    buffer.close();
     memory.close();
   }
 }

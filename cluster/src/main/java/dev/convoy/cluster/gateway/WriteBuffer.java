@@ -1,11 +1,13 @@
 package dev.convoy.cluster.gateway;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.convoy.cluster.DeferredUpsert;
 import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.metadata.MetadataSnapshot;
 import dev.convoy.runtime.Limits;
 import dev.convoy.types.SqlException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +15,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,13 +57,42 @@ final class WriteBuffer {
   }
 
   /** What one statement has added for one table. */
-  private record Entry(int statementNumber, long[] keyHashes, List<ShardWrite> writes) {
-    long estimateBytes() {
+  sealed interface Entry {
+    int statementNumber();
+
+    /** Returns the {@link RowKeys} of the table rows. */
+    long[] keyHashes();
+
+    long estimateBytes();
+  }
+
+  /** Encoded writes to rows that the transaction has locked, and to their index rows. */
+  private record LockedWrites(int statementNumber, long[] keyHashes, List<ShardWrite> writes)
+      implements Entry {
+    @Override
+    public long estimateBytes() {
       return BYTES_PER_KEY * keyHashes.length + ShardWrite.estimateBytes(writes);
     }
   }
 
-  private final Participants participants;
+  /** An upsert that has neither locked nor read its rows. */
+  record Upsert(int statementNumber, long[] keyHashes, DeferredUpsert upsert) implements Entry {
+    @Override
+    public long estimateBytes() {
+      return BYTES_PER_KEY * keyHashes.length + upsert.input().getRetainedBytes();
+    }
+
+    Upsert selectRange(int firstRow, int endRow) {
+      return new Upsert(
+          statementNumber,
+          Arrays.copyOfRange(keyHashes, firstRow, endRow),
+          upsert.selectRange(firstRow, endRow));
+    }
+  }
+
+  /** Is not called while the buffer is empty, since it gives the transaction an id. */
+  private final Supplier<Participants> participants;
+
   private final MetadataReader metadataReader;
   private final WriteMemory.Account memory;
 
@@ -84,12 +117,17 @@ final class WriteBuffer {
   @GuardedBy("this")
   private CompletableFuture<Boolean> timer = CompletableFuture.completedFuture(false);
 
-  /** A prepare after the horizon has passed the drop of its index would create that again. */
+  /**
+   * Null unless there are encoded writes. One that arrived after the horizon has passed the drop of
+   * its index would create that again.
+   */
   @GuardedBy("this")
   private MetadataReader.@Nullable Pin pin;
 
   WriteBuffer(
-      Participants participants, MetadataReader metadataReader, WriteMemory.Account memory) {
+      Supplier<Participants> participants,
+      MetadataReader metadataReader,
+      WriteMemory.Account memory) {
     this.participants = participants;
     this.metadataReader = metadataReader;
     this.memory = memory;
@@ -108,10 +146,33 @@ final class WriteBuffer {
    */
   void addWrites(
       int statementNumber, long[] hashes, List<ShardWrite> writes, MetadataSnapshot metadata) {
-    runBetweenFlushes(() -> addEntry(new Entry(statementNumber, hashes, writes), metadata));
+    Participants shards = participants.get();
+    runBetweenFlushes(
+        () -> {
+          addEntry(new LockedWrites(statementNumber, hashes, writes));
+          startTimer(shards, metadata);
+        });
   }
 
-  private synchronized void addEntry(Entry entry, MetadataSnapshot metadata) {
+  /** The buffer must have none of its keys. */
+  void addUpsert(Upsert upsert) {
+    runBetweenFlushes(() -> addEntry(upsert));
+  }
+
+  synchronized List<Upsert> listUpserts() {
+    return entries.stream().filter(Upsert.class::isInstance).map(Upsert.class::cast).toList();
+  }
+
+  /** Removes the deferred upserts. The caller adds their writes, or makes the transaction fail. */
+  List<Upsert> takeUpserts() {
+    List<Upsert> upserts = listUpserts();
+    if (!upserts.isEmpty()) {
+      runBetweenFlushes(() -> removeEntries(Upsert.class::isInstance));
+    }
+    return upserts;
+  }
+
+  private synchronized void startTimer(Participants shards, MetadataSnapshot metadata) {
     if (pin == null) {
       pin = metadataReader.pin(metadata).pin();
       timer =
@@ -124,10 +185,13 @@ final class WriteBuffer {
           timer.thenAccept(
               hasExpired -> {
                 if (hasExpired) {
-                  Thread.startVirtualThread(this::sendIfOverdue);
+                  Thread.startVirtualThread(() -> sendIfOverdue(shards));
                 }
               });
     }
+  }
+
+  private synchronized void addEntry(Entry entry) {
     entries.add(entry);
     for (long hash : entry.keyHashes()) {
       keyHashes.add(hash);
@@ -147,7 +211,7 @@ final class WriteBuffer {
 
   synchronized boolean isFull() {
     return byteCount > Limits.getLimit("write buffer bytes", 1, MAX_BYTES)
-        || (byteCount > 0 && memory.isHeldLimitExceeded());
+        || memory.isHeldLimitExceeded();
   }
 
   synchronized boolean containsAnyKey(long[] hashes) {
@@ -166,7 +230,7 @@ final class WriteBuffer {
 
   void finishLookups() {
     replaceState(State.LOOKING_UP, State.HOLDING);
-    sendIfOverdue();
+    sendIfOverdue(participants.get());
   }
 
   private synchronized void replaceState(State expected, State next) {
@@ -184,41 +248,54 @@ final class WriteBuffer {
   }
 
   private void sendWrites(UnaryOperator<List<ShardWrite>> merger) {
-    participants.checkFailure();
-    startSending(EnumSet.of(State.HOLDING, State.LOOKING_UP), merger);
+    synchronized (this) {
+      if (state == State.EMPTY) {
+        return;
+      }
+    }
+    // A cancellation ends only the wait, since the caller may be about to release the locks.
+    startSending(participants.get(), EnumSet.of(State.HOLDING, State.LOOKING_UP), merger);
     runBetweenFlushes(() -> {});
   }
 
-  private void sendIfOverdue() {
+  private void sendIfOverdue(Participants shards) {
     synchronized (this) {
       if (!timer.getNow(false)) {
         return;
       }
     }
-    startSending(EnumSet.of(State.HOLDING), UnaryOperator.identity());
+    startSending(shards, EnumSet.of(State.HOLDING), UnaryOperator.identity());
   }
 
-  private void startSending(Set<State> expectedStates, UnaryOperator<List<ShardWrite>> merger) {
+  private void startSending(
+      Participants shards, Set<State> expectedStates, UnaryOperator<List<ShardWrite>> merger) {
     List<ShardWrite> writes;
     CompletableFuture<Void> end = new CompletableFuture<>();
     synchronized (this) {
-      if (!expectedStates.contains(state)) {
+      if (!expectedStates.contains(state) || pin == null) {
         return;
       }
       state = State.FLUSHING;
       flushEnd = end;
-      writes = entries.stream().flatMap(entry -> entry.writes().stream()).toList();
+      writes =
+          entries.stream()
+              .flatMap(
+                  entry ->
+                      entry instanceof LockedWrites locked
+                          ? locked.writes().stream()
+                          : Stream.empty())
+              .toList();
     }
     var _ =
         CompletableFuture.completedFuture(writes)
             .thenApply(merger)
-            .thenCompose(participants::sendBufferedWrites)
+            .thenCompose(shards::sendBufferedWrites)
             .whenComplete(
                 (_, cause) -> {
                   if (cause == null) {
-                    removeEntries(_ -> true);
+                    removeEntries(LockedWrites.class::isInstance);
                   } else {
-                    participants.failTransaction(SqlException.from(cause));
+                    shards.failTransaction(SqlException.from(cause));
                     close();
                   }
                   end.complete(null);
@@ -232,17 +309,18 @@ final class WriteBuffer {
 
   /** Runs {@code action} under the monitor. A cancellation ends the wait, but not the flush. */
   private void runBetweenFlushes(Runnable action) {
+    Participants shards = participants.get();
     while (true) {
       CompletableFuture<Void> end;
       synchronized (this) {
         if (state != State.FLUSHING) {
-          participants.checkFailure();
+          shards.checkFailure();
           action.run();
           return;
         }
         end = flushEnd;
       }
-      participants.awaitUnlessFailed(end);
+      shards.awaitUnlessFailed(end);
     }
   }
 
@@ -259,7 +337,7 @@ final class WriteBuffer {
         }
       }
     }
-    if (pin != null && entries.isEmpty()) {
+    if (pin != null && entries.stream().noneMatch(LockedWrites.class::isInstance)) {
       pin.close();
       pin = null;
       timer.complete(false);

@@ -69,6 +69,7 @@ public sealed interface BoundStatement
    * @param skipsConflicts whether the action of ON CONFLICT is DO NOTHING
    * @param keepsKeys whether each row that replaces another has its primary key, and its values in
    *     all unique indexes
+   * @param deferrableUpsert null unless the write may lock and read its rows after its statement
    */
   record Write(
       WriteKind kind,
@@ -79,8 +80,23 @@ public sealed interface BoundStatement
       List<ConflictKey> conflictKeys,
       boolean mayRepeatKeys,
       boolean skipsConflicts,
-      boolean keepsKeys)
+      boolean keepsKeys,
+      @Nullable DeferrableUpsert deferrableUpsert)
       implements BoundStatement {
+    Write withDeferrableUpsert(@Nullable DeferrableUpsert upsert) {
+      return new Write(
+          kind,
+          table,
+          query,
+          deletesRows,
+          returningNames,
+          conflictKeys,
+          mayRepeatKeys,
+          skipsConflicts,
+          keepsKeys,
+          upsert);
+    }
+
     public boolean hasConflictClause() {
       return !conflictKeys.isEmpty();
     }

@@ -145,6 +145,7 @@ record KeyLookup(StatementContext context, BoundStatement.@Nullable Write write)
 
   @Override
   public void lookUpRows(Scan scan, Batch keys, Consumer<Batch> consumer) {
+    context.confirmSnapshot();
     int shardCount = context.snapshot().getShardMap().shardCount();
     List<SqlType> keyTypes = keys.getTypes();
     Map<Integer, Batch> keysByShard =

@@ -2,12 +2,14 @@ package dev.convoy.storage.segment;
 
 import com.google.common.primitives.Longs;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Non-NULL keys to look up in many segments. They are sorted on first use. Not thread-safe. */
@@ -31,6 +33,15 @@ public final class SearchKeys {
     vector.reset(values.length);
     System.arraycopy(values, 0, vector.getValues(), 0, values.length);
     return new SearchKeys(vector);
+  }
+
+  /** Returns one hash for each row of {@code keys}, which has the columns of a composite key. */
+  public static LongVector hashWholeKeys(Batch keys) {
+    LongVector keyHashes = new LongVector(SqlType.BIGINT);
+    keyHashes.reset(keys.getRowCount());
+    new VectorHasher()
+        .hashRows(keys, IntStream.range(0, keys.getColumnCount()).toArray(), keyHashes.getValues());
+    return keyHashes;
   }
 
   /** Hashes twice, because the high bits of a shard key's hash are equal within a shard. */
