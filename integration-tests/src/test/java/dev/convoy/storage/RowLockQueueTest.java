@@ -59,10 +59,10 @@ class RowLockQueueTest {
     return clients.getLast();
   }
 
-  private double countRetries() throws IOException {
+  private double sumMetric(String name) throws IOException {
     double count = 0;
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      count += cluster.readMetric(nodeId, "convoy_statement_retries_total");
+      count += cluster.readMetric(nodeId, name);
     }
     return count;
   }
@@ -70,7 +70,7 @@ class RowLockQueueTest {
   @Test
   void servesWaitersInTheirOrderWithoutARetry() throws Exception {
     holder.execute("BEGIN; " + INCREMENT + "= 1");
-    double retryCount = countRetries();
+    double retryCount = sumMetric("convoy_statement_retries_total");
     List<PendingStatement> waiters = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
       String sql = "UPDATE berths SET log = log || " + index + " WHERE id = 1";
@@ -83,7 +83,7 @@ class RowLockQueueTest {
       waiter.awaitSuccess();
     }
     assertThat(client.queryRows("SELECT n, log FROM berths WHERE id = 1")).containsExactly("1|012345");
-    assertThat(countRetries()).isEqualTo(retryCount);
+    assertThat(sumMetric("convoy_statement_retries_total")).isEqualTo(retryCount);
   }
 
   /** The first statement runs in an open transaction. Neither waits in PostgreSQL. */
@@ -195,6 +195,23 @@ class RowLockQueueTest {
         .containsExactly("21|" + 20L * length);
   }
 
+  /** The prepares of a long transaction replace its locks in the leaders' memory. */
+  @Test
+  void keepsTheRowsOfALongTransactionLocked() throws Exception {
+    holder.execute("BEGIN; DELETE FROM berths WHERE id = 1");
+    for (int first = 1000; first < 151_000; first += 15_000) {
+      holder.execute(
+          "INSERT INTO berths SELECT id, 0 FROM generate_series(%d, %d) id ON CONFLICT DO NOTHING"
+              .formatted(first, first + 14_999));
+    }
+    client.execute("SET lock_timeout = '300ms'");
+    client.assertFails("55P03", INCREMENT + "= 1");
+    client.assertFails("55P03", "INSERT INTO berths VALUES (1000, 1) ON CONFLICT DO NOTHING");
+    assertThat(sumMetric("convoy_row_lock_bytes")).isLessThan(3 << 20);
+    holder.execute("COMMIT");
+    assertThat(client.queryValue("SELECT count(*) FROM berths")).isEqualTo("150099");
+  }
+
   /** The attempt has run for longer than lock_timeout when its wait begins. */
   @Test
   void repeatsASlowUpdateAfterAShortWait() throws Exception {
@@ -225,7 +242,7 @@ class RowLockQueueTest {
       throws Exception {
     holder.execute("CREATE INDEX ON berths (id, n)");
     int roundCount = 5;
-    double retryCount = countRetries();
+    double retryCount = sumMetric("convoy_statement_retries_total");
     List<Callable<Boolean>> writers = new ArrayList<>();
     for (int index = 0; index < clientCount; index++) {
       SqlClient writer = connect();
@@ -247,6 +264,6 @@ class RowLockQueueTest {
     }
     assertThat(holder.queryValue("SELECT sum(n) FROM berths"))
         .isEqualTo(Long.toString((long) clientCount * roundCount * rowCount));
-    assertThat(countRetries()).isEqualTo(retryCount);
+    assertThat(sumMetric("convoy_statement_retries_total")).isEqualTo(retryCount);
   }
 }

@@ -444,11 +444,19 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void finishStatement() {
     writes.finishStatement();
-    context.findRowLocks().ifPresent(RowLocks::finishStatement);
+    context.findRowLocks().ifPresent(this::releaseUnneededRowLocks);
     context
         .findParticipants()
         .ifPresent(participants -> participants.getPostponedFailure().reset());
     context.getLockWaits().setRestartStatement(Integer.MAX_VALUE);
+  }
+
+  private void releaseUnneededRowLocks(RowLocks rowLocks) {
+    rowLocks.finishStatement();
+    if (rowLocks.isLarge()) {
+      writes.flush();
+      rowLocks.releasePrepared();
+    }
   }
 
   @Override

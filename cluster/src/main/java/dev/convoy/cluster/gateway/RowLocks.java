@@ -37,6 +37,7 @@ final class RowLocks {
 
   private static final Duration SELECTION_DELAY_PER_KEY = Duration.ofNanos(100_000);
 
+  private static final int MAX_HELD_KEY_COUNT = 1 << 17;
   private static final int MAX_UNSENT_KEY_COUNT = 1 << 14;
 
   /** A request takes as much of a leader's memory as this many keys. */
@@ -61,6 +62,10 @@ final class RowLocks {
 
   @GuardedBy("this")
   private int unsentKeyCount;
+
+  /** The keys that were requested since the last {@link #releasePrepared}, also released ones. */
+  @GuardedBy("this")
+  private long requestedKeyCount;
 
   @GuardedBy("this")
   private int lastNumber;
@@ -238,6 +243,9 @@ final class RowLocks {
           new RowLockRequest(
               client, transaction, ++lastNumber, statementNumber, rank, targetsByGroup);
       requests.put(lastNumber, request);
+      for (Target target : targetsByGroup.values()) {
+        requestedKeyCount += KEYS_PER_REQUEST + target.keys().length;
+      }
     }
     request.queueAt(rank);
     return request;
@@ -292,6 +300,17 @@ final class RowLocks {
     for (RowLockRequest request : listRequestsFrom(firstStatement)) {
       statementRequests.add(new StatementRequest(request, new long[0], new BitSet()));
     }
+  }
+
+  /** Returns whether the locks may take much of the leaders' memory. */
+  synchronized boolean isLarge() {
+    return requestedKeyCount > Limits.getLimit("held row locks", 1, MAX_HELD_KEY_COUNT);
+  }
+
+  /** Releases all locks. Call between statements, once their prepares hold the written rows. */
+  synchronized void releasePrepared() {
+    releaseStatements(0);
+    requestedKeyCount = 0;
   }
 
   /** Releases the locks of the statements from {@code firstStatement} on. */
