@@ -180,6 +180,10 @@ final class DeadlockBreaker {
     return Action.WAIT;
   }
 
+  boolean hasProbes(TransactionId transaction) {
+    return !getReceivedProbes(transaction).isEmpty();
+  }
+
   private Hold findHold(TransactionId holder, Probe probe) {
     return probe.rowLockNumber() == RowLockProtocol.PREPARE_NUMBER
         ? new Hold.Firm()

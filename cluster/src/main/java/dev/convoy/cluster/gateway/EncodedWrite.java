@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all.
  *
  * @param change the rows that the write adds to the totals of its statement
- * @param lockKeys see {@link dev.convoy.cluster.shard.LockSet#keys}
+ * @param lockKeys the ascending {@link RowKeys} of the changed rows; null if they are unknown
+ * @param checkedKeys those of {@code checkedRowIds}
  */
 record EncodedWrite(
     TableDescriptor table,
@@ -31,6 +32,7 @@ record EncodedWrite(
     long[] checkedRowIds,
     boolean isDeleteOptional,
     long @Nullable [] lockKeys,
+    long[] checkedKeys,
     @Nullable DeletedRange deletedRange) {
   private static final int OVERHEAD_BYTES = 256;
 
@@ -50,6 +52,7 @@ record EncodedWrite(
         new long[0],
         false,
         null,
+ new long[0],
         range);
   }
 
@@ -82,6 +85,7 @@ record EncodedWrite(
                     writes.stream()
                         .map(write -> requireNonNull(write.lockKeys))
                         .toArray(long[][]::new))),
+ new long[0],
             null));
   }
 

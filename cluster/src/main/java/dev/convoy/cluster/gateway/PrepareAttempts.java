@@ -1,5 +1,8 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.Arrays;
+import com.google.common.primitives.Longs;
+import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.LockSet;
 import dev.convoy.cluster.shard.ShardReply;
@@ -38,6 +41,9 @@ final class PrepareAttempts {
   private final boolean isBuffered;
   private final PendingRequests.Request request;
   private final Consumer<ShardReply.Applied> acceptanceListener;
+  /** The keys of checked rows for whose holders the write has not waited yet. */
+  private long[] checkedKeys;
+
   private long releaseNanos;
   private long backoffMillis;
   private @Nullable CommandResult releasedLock;
@@ -62,6 +68,7 @@ final class PrepareAttempts {
     shardId = entry.shardId();
     channel = gateway.getChannel(shardId);
     write = entry.write();
+ checkedKeys = write.checkedKeys();
     this.isBuffered = isBuffered;
     this.request = request;
     this.acceptanceListener = acceptanceListener;
@@ -115,7 +122,7 @@ final class PrepareAttempts {
     List<LockSet> locks = new ArrayList<>();
     for (PrepareAttempts attempts : active) {
       commands.add(attempts.write.createPrepare(attempts.transaction));
-      long[] keys = attempts.write.lockKeys();
+      long[] keys = attempts.listKeys();
       if (!attempts.write.table().isIndexStorage() && (keys == null || keys.length > 0)) {
         locks.add(new LockSet(attempts.transaction, attempts.write.table().tableId(), keys));
       }
@@ -128,6 +135,13 @@ final class PrepareAttempts {
     for (int index = 0; index < active.size(); index++) {
       active.get(index).awaitReply(entry, index);
     }
+  }
+
+  private long @Nullable [] listKeys() {
+    long[] keys = write.lockKeys();
+    return keys == null || checkedKeys.length == 0
+        ? keys
+        : RowKeys.sortDistinct(Longs.concat(keys, checkedKeys));
   }
 
   private void awaitReply(CompletableFuture<ShardReply.Applied> entry, int commandIndex) {
@@ -184,13 +198,21 @@ final class PrepareAttempts {
     }
     delayRepetition(blocked);
     checkRequest();
-    // Rows that are only checked must not keep their writers waiting.
-    long[] keys =
-        write.checkedRowIds().length > 0
-            ? new long[0]
-            : Objects.requireNonNullElse(write.lockKeys(), new long[0]);
+    long[] keys = write.lockKeys();
+    if (blocked instanceof CommandResult.Locked(_, long key)) {
+      if (keys == null) {
+        keys = new long[] {key};
+      } else if (Arrays.binarySearch(checkedKeys, key) >= 0) {
+        // A lock would keep the writers of the row waiting, so the write waits for it only once.
+        checkedKeys = Arrays.stream(checkedKeys).filter(other -> other != key).toArray();
+      } else if (Arrays.binarySearch(keys, key) < 0) {
+        // The lock has blocked another write of the entry.
+        sendEntry(List.of(this));
+        return;
+      }
+    }
     RowLockRequest.Target target =
-        new RowLockRequest.Target(keys, blocked, null, List.of(), 0, false);
+        new RowLockRequest.Target(Objects.requireNonNullElse(keys, new long[0]), blocked, null, List.of(), 0, false);
     if (!rowLocks.lockKeys(
         write.statementNumber(),
         Map.of(shardId, target),

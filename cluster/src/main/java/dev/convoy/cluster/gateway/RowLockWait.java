@@ -206,7 +206,11 @@ final class RowLockWait implements AutoCloseable {
       nextInspectionNanos = waits.limitToLockTimeout(blockedNanos, nextInspectionNanos);
     }
     if (waitedNanos > SHORT_WAIT_NANOS && policy.mayFindDeadlocks().getAsBoolean()) {
-      breakDeadlock(blockers);
+      // Each received probe is read once, and must reach all blockers. An own one is repeated.
+      breakDeadlock(
+          gateway.getDeadlockBreaker().hasProbes(request.getTransaction())
+              ? blockersByGroup.values().stream().flatMap(List::stream).toList()
+              : blockers);
     }
     return true;
   }

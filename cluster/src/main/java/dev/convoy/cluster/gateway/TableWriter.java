@@ -137,7 +137,7 @@ final class TableWriter {
         shardIndexes,
         (buffer, indexes, offset, count) -> {
           synchronized (buffer) {
-            buffer.addLockKeys(keys, indexes, offset, count);
+            appendKeys(buffer.deletedKeys, keys, indexes, offset, count);
             buffer.addDeletes(addresses.getVector(0), indexes, offset, count, false);
           }
         });
@@ -192,7 +192,7 @@ final class TableWriter {
         shardIndexes,
         (buffer, indexes, offset, count) -> {
           synchronized (buffer) {
-            buffer.addLockKeys(keys, indexes, offset, count);
+            appendKeys(buffer.checkedKeys, keys, indexes, offset, count);
             buffer.addChecks(addresses.getVector(0), indexes, offset, count);
           }
         });
@@ -253,6 +253,13 @@ final class TableWriter {
     sendBuffers();
     return new CommitRequest.TableChange(
         table.tableId(), insertedRowCount.sum(), deletedRowCount.sum());
+  }
+
+  private static void appendKeys(
+      LongVector target, long[] keys, int[] indexes, int offset, int count) {
+    for (int i = offset; i < offset + count; i++) {
+      target.appendLong(keys[indexes[i]]);
+    }
   }
 
   private interface RowConsumer {
@@ -317,7 +324,8 @@ final class TableWriter {
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
 
-    private final LongVector lockKeys = new LongVector(SqlType.BIGINT);
+    private final LongVector deletedKeys = new LongVector(SqlType.BIGINT);
+ private final LongVector checkedKeys = new LongVector(SqlType.BIGINT);
     private int repeatedDeleteCount;
     private long byteCount;
     private @Nullable LongVector replacedIds;
@@ -371,11 +379,6 @@ final class TableWriter {
       sendIfFull();
     }
 
-    synchronized void addLockKeys(long[] keys, int[] indexes, int offset, int count) {
-      for (int i = offset; i < offset + count; i++) {
-        lockKeys.appendLong(keys[indexes[i]]);
-      }
-    }
 
     private int countRowIds() {
       return deletedRowIds.getRowCount() + checkedRowIds.getRowCount();
@@ -472,7 +475,8 @@ final class TableWriter {
               : Arrays.stream(checkedRowIds.getValues(), 0, checkedRowIds.getRowCount())
                   .distinct()
                   .toArray();
-      long[] addressedKeys = Arrays.copyOf(lockKeys.getValues(), lockKeys.getRowCount());
+      long[] addressedKeys = Arrays.copyOf(deletedKeys.getValues(), deletedKeys.getRowCount());
+ long[] keysToCheck = Arrays.copyOf(checkedKeys.getValues(), checkedKeys.getRowCount());
       int writeNumber = lastWriteNumber.incrementAndGet();
       int writingStatement = statementNumber.getAsInt();
       CommitRequest.TableChange change =
@@ -493,6 +497,7 @@ final class TableWriter {
             checkedIds,
             isDeleteOptional,
             computeLockKeys(batch, addressedKeys),
+ RowKeys.sortDistinct(keysToCheck),
             null);
       };
     }
@@ -508,7 +513,8 @@ final class TableWriter {
       deletedRowIds.clear();
       repeatedDeleteCount = 0;
       checkedRowIds.clear();
-      lockKeys.clear();
+      deletedKeys.clear();
+ checkedKeys.clear();
       byteCount = 0;
     }
   }
