@@ -71,6 +71,7 @@
 - [Deferred index writes, and the rounds of a small transaction](transactions/deferred_index_writes.md)
 - [Large updates beside small ones](transactions/large_updates.md)
 - [One log entry for each shard and transaction](transactions/lazy_prepares.md)
+- [A queue for row locks on each shard's leader](transactions/lock_queue.md)
 - [A conflict repeats only the rejected rows](transactions/partial_retries.md)
 - [Pipelined prepares, deferred index writes and entry groups](transactions/pipelined_prepares.md)
 - [Table locks in place of guesses about copies](transactions/table_locks.md)

@@ -159,9 +159,9 @@ class RowLockQueueTest {
     assertThat(holder.queryValue("SELECT sum(n) FROM berths")).isEqualTo("109");
   }
 
-  /** The batch can no longer be overtaken, but it has shown nothing that depends on its locks. */
+  /** The batch has shown nothing that depends on its locks, however often it has been overtaken. */
   @Test
-  void requeuesAWaitingBatchThatClosesACycle() throws Exception {
+  void takesTheKeysOfABatchThatWaitsForIt() throws Exception {
     holder.execute("BEGIN; " + INCREMENT + "= 1");
     PendingStatement batch =
         PendingStatement.assertWaits(
@@ -169,6 +169,7 @@ class RowLockQueueTest {
     for (int id = 2; id <= 20; id++) {
       holder.execute(INCREMENT + "= " + id);
     }
+    holder.execute("INSERT INTO berths SELECT id, n FROM berths WHERE id > 90 ON CONFLICT DO NOTHING");
     holder.execute("COMMIT");
     batch.awaitSuccess();
     assertThat(holder.queryValue("SELECT sum(n) FROM berths")).isEqualTo("120");

@@ -42,7 +42,7 @@ final class RowLockClient {
   private static final Duration QUERY_TIMEOUT = Duration.ofMillis(500);
 
   /** The low bits of a rank are random, so that those of two nodes differ. */
-  static final int RANKS_PER_MICROSECOND = 1024;
+  private static final int RANKS_PER_MICROSECOND = 1024;
 
   private final Transport transport;
   private final ShardClient shards;
@@ -114,6 +114,10 @@ final class RowLockClient {
     return lastRank.updateAndGet(last -> Math.max(last + 1, rank));
   }
 
+  static long createRankBefore(long rank) {
+    return rank - ThreadLocalRandom.current().nextInt(1, RANKS_PER_MICROSECOND);
+  }
+
   void register(TransactionId transaction, RowLocks locks) {
     locksByTransaction.put(transaction, locks);
   }
@@ -180,7 +184,7 @@ final class RowLockClient {
       case RowLockProtocol.Contention contention -> {
         reportEndWhenFinished(contention.transaction(), contention.groupId());
         RowLocks locks = locksByTransaction.get(contention.transaction());
-        if (locks != null && contention.number() != RowLockProtocol.PREPARE_NUMBER) {
+        if (locks != null) {
           locks.handleContention(contention);
         }
       }

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowLockRequest {
   /**
-   * How many later requests may overtake one that waits. Simulated, 2 gives three quarters of the
-   * throughput of no limit, and 8 all; see journal/decisions/transactions/lock_queue.md.
+   * How many later requests may overtake one that waits. In a model, 2 gives half or more of the
+   * throughput of no limit, and 8 most; see journal/decisions/transactions/lock_queue.md.
    */
   private static final int MAX_OVERTAKING_COUNT = 8;
 
@@ -150,6 +150,10 @@ final class RowLockRequest {
   synchronized long getRank() {
     return rank;
   }
+
+  synchronized boolean isHeld() {
+ return phase == Phase.HELD;
+}
 
   synchronized boolean hasQueued() {
     return hasQueued;

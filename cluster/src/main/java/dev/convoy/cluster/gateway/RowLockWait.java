@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.function.LongSupplier;
 import dev.convoy.cluster.gateway.RowLockClient.Hold;
 import dev.convoy.cluster.gateway.RowLockRequest.Progress;
 import dev.convoy.cluster.lock.LockStatus;
@@ -38,12 +39,14 @@ final class RowLockWait implements AutoCloseable {
   private final LockWaits waits;
   private final RowLockRequest request;
   private final Policy policy;
+  private final LongSupplier inheritedRank;
   private final long startNanos = System.nanoTime();
   private final Map<Integer, List<Blocker>> blockersByGroup = new HashMap<>();
   private @Nullable CompletableFuture<Inspection> inspection;
   private boolean isBlocked;
   private long blockedNanos;
   private long nextInspectionNanos = startNanos;
+  private long nextInheritanceNanos = startNanos;
   private int inspectionCount;
   private int eventCount;
 
@@ -65,7 +68,8 @@ final class RowLockWait implements AutoCloseable {
    */
   private record Inspection(Map<Integer, List<Blocker>> blockers, boolean hasFirmBlocker) {}
 
-  RowLockWait(Gateway gateway, LockWaits waits, RowLockRequest request, Policy policy) {
+  RowLockWait(Gateway gateway, LockWaits waits, RowLockRequest request, Policy policy, LongSupplier inheritedRank) {
+ this.inheritedRank = inheritedRank;
     this.gateway = gateway;
     client = gateway.getRowLockClient();
     this.waits = waits;
@@ -86,6 +90,7 @@ final class RowLockWait implements AutoCloseable {
         return grants;
       }
       policy.cancellationCheck().run();
+      inheritRank();
       if (inspection != null && inspection.isDone()) {
         Inspection result = inspection.join();
         inspection = null;
@@ -100,6 +105,14 @@ final class RowLockWait implements AutoCloseable {
         throw new SqlException(
             SqlState.QUERY_CANCELED, "canceling statement due to user request", e);
       }
+    }
+  }
+
+  /** The members of a deadlock lower each other's ranks until it is found, so this is paced. */
+  private void inheritRank() {
+    long now = System.nanoTime();
+    if (now - nextInheritanceNanos >= 0 && request.tryOvertake(inheritedRank.getAsLong())) {
+      nextInheritanceNanos = now + Math.min((now - startNanos) / 4, MAX_INTERVAL_NANOS);
     }
   }
 
@@ -161,8 +174,7 @@ final class RowLockWait implements AutoCloseable {
         return new Inspection(found, true);
       }
     }
-    long lead = ThreadLocalRandom.current().nextInt(1, RowLockClient.RANKS_PER_MICROSECOND);
-    if (!overtaken.isEmpty() && request.tryOvertake(minRank - lead)) {
+    if (!overtaken.isEmpty() && request.tryOvertake(RowLockClient.createRankBefore(minRank))) {
       overtaken.stream().distinct().forEach(client::reportOvertaking);
     }
     return new Inspection(found, false);

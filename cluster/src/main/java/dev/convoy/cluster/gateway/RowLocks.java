@@ -1,5 +1,8 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -53,6 +56,9 @@ final class RowLocks {
   @GuardedBy("this")
   private final NavigableMap<Integer, RowLockRequest> requests = new TreeMap<>();
 
+  @GuardedBy("this")
+  private final Set<RowLockRequest> acquiringRequests = new LinkedHashSet<>();
+
   /** The requests whose locks the end of the statement releases, except those of written keys. */
   @GuardedBy("this")
   private final List<StatementRequest> statementRequests = new ArrayList<>();
@@ -75,6 +81,12 @@ final class RowLocks {
 
   @GuardedBy("this")
   private boolean isClosed;
+
+  /**
+   * Below the rank of each request that has waited for a held lock of this transaction. Its own
+   * requests take this rank, so that they never wait for a request that waits for them.
+   */
+  private final AtomicLong inheritedRank = new AtomicLong(Long.MAX_VALUE);
 
   /** Names the snapshot and the prepares of this transaction that a shard's rows must include. */
   interface TokenFactory {
@@ -229,7 +241,7 @@ final class RowLocks {
   }
 
   private RowLockWait createWait(RowLockRequest request, RowLockWait.Policy policy) {
-    return new RowLockWait(gateway, waits, request, policy);
+    return new RowLockWait(gateway, waits, request, policy, inheritedRank::get);
   }
 
   private RowLockRequest startRequest(
@@ -243,16 +255,18 @@ final class RowLocks {
           new RowLockRequest(
               client, transaction, ++lastNumber, statementNumber, rank, targetsByGroup);
       requests.put(lastNumber, request);
+ acquiringRequests.add(request);
       for (Target target : targetsByGroup.values()) {
         requestedKeyCount += KEYS_PER_REQUEST + target.keys().length;
       }
     }
-    request.queueAt(rank);
+    request.queueAt(Math.min(rank, inheritedRank.get()));
     return request;
   }
 
   /** {@code statementKeys} is null if the request outlasts its statement. */
   private synchronized void recordHold(RowLockRequest request, long @Nullable [] statementKeys) {
+    acquiringRequests.remove(request);
     if (firstHoldNanos == null) {
       firstHoldNanos = System.nanoTime();
     }
@@ -328,6 +342,7 @@ final class RowLocks {
 
   private synchronized void releaseRequest(RowLockRequest request) {
     requests.remove(request.getNumber());
+ acquiringRequests.remove(request);
     addUnsentReleases(request.release());
   }
 
@@ -357,19 +372,24 @@ final class RowLocks {
 
   /** Moves the requests that are not yet held to the ends of their queues. */
   synchronized void requeueRequests() {
-    requests.values().forEach(request -> request.queueAt(client.createRank()));
+    acquiringRequests.forEach(request -> request.queueAt(client.createRank()));
   }
 
   synchronized void handleContention(RowLockProtocol.Contention contention) {
     RowLockRequest request = requests.get(contention.number());
     if (request != null) {
       request.handleContention(contention);
-    } else {
+    } else if (contention.number() != RowLockProtocol.PREPARE_NUMBER) {
       client.tellLeader(
           contention.groupId(),
           new RowLockProtocol.Release(
               contention.transaction(),
               List.of(new RowLockProtocol.Retained(contention.number(), new long[0]))));
+      return;
+    }
+    if ((request == null || request.isHeld()) && contention.waiterRank() <= inheritedRank.get()) {
+      inheritedRank.set(RowLockClient.createRankBefore(contention.waiterRank()));
+      acquiringRequests.forEach(RowLockRequest::wake);
     }
   }
 

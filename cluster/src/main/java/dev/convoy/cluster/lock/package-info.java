@@ -1,5 +1,6 @@
 /**
- * The rules of table locks, without I/O.
+ * The rules of locks, without I/O. {@code KeyLockTable} and {@code RowKeys} serve the row locks of
+ * the package {@code shard}; the other classes serve table locks.
  *
  * <p>A <em>local</em> request, such as a writer's, is known only to its node. A <em>logged</em>
  * request is in the relation's <em>queue</em> in the metadata group, of which each node has a copy.

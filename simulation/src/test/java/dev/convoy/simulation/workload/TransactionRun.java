@@ -20,8 +20,6 @@ import java.util.SplittableRandom;
 
 /** Draws and runs one transaction, and checks that each of its errors has a cause. */
 final class TransactionRun {
-  /** Whether contention alone may fail a READ COMMITTED statement that closes no deadlock. */
-  private static final boolean ALLOWS_CONTENTION_FAILURES = false;
 
   /** The longest that a lease, an election or a request's retries outlast a fault. */
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(30);
@@ -294,8 +292,7 @@ final class TransactionRun {
   }
 
   private boolean isConflictAllowed(SQLException failure) {
-    return ALLOWS_CONTENTION_FAILURES
-        || isRepeatableRead
+    return isRepeatableRead
         || profile.changesSchema()
         || getServerMessage(failure).contains("deadlock");
   }
