@@ -31,7 +31,7 @@ The 99th percentile of the latency fell as well, from 13 hold times to 7 in the 
 ## What failed
 
 - **Moving the youngest member of a cycle to the back.** I expected the deadlock probes to end every cycle that passes through an incomplete request. In 2 of 8 simulated seeds, the transaction that the others waited for was always the one that moved.
-  Now a holder takes a rank below those of its waiters, which needs no probe. The simulated time of the six other seeds fell from 366 s to 186 s.
+  Now a holder takes a rank below those of its waiters, which needs no probe. The simulated time of the six other seeds fell from 366 s to 196 s.
 - **Dropping the lock of a checked row at its grant.** `ON CONFLICT DO NOTHING` got the key from a waiting batch, released it, and was refused again, without end. It now waits once for each such key.
 - **Locking every key before evaluating.** Three tests showed waits that PostgreSQL does not have: for a row that the condition excludes, before the error of an invalid proposed row, and of writers behind a `DO NOTHING` that waits.
   A statement now reads its snapshot before a long wait, and drops the keys that it does not need.
