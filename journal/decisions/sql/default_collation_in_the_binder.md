@@ -30,12 +30,15 @@ The second deriver and its rewriter, about 1,100 lines, are deleted.
 ## What the tests found
 
 `RandomCollationTest` compares generated expressions, views, functions, checks, policies and partial indexes with PostgreSQL 15, after an import and after a restore.
-Its first complete run, with `en_US.utf8`, had 5 mismatches in 440 statements. With the next run, the causes were:
+Its first complete run, with `en_US.utf8`, had 5 mismatches in 440 statements. Those and the next run showed:
 
 - A subquery below a cast to text is bound on a path of its own, which recorded no collation.
 - An untyped literal beside a `name` becomes a constant of that type, and so has `C`. I had assumed that such a literal never decides.
 - **A conflict is not always an error.** I had assumed that it is, which makes storing the default's name as null exact. But a subquery or `UNION ALL` returns text without a collation, which then yields to any other, and a quoted body gives its parameters the collations of their types.
   Convoy takes the collation that is not the default. This needs `C` and `C.utf8` by name in one operation, and remains a documented difference; the generator avoids it. Closing it needs the name on columns, and a third value in types.
+
+Two further seeds compared 1,714 statements under `C` and 1,731 under `en_US.utf8`. The second had two mismatches, and none after these changes:
+a cast of `ARRAY[...]` imposes its domain's collation only on the elements that it converts; and the test creates materialized views `WITH NO DATA`, since PostgreSQL gave one that was created with data another collation than the view of the same query.
 
 ## Cost
 

@@ -102,6 +102,19 @@ final class DefaultCollationTest {
   }
 
   @Test
+  void imposesTheCollationOfADomainOnlyOnConvertedElements() throws SQLException {
+    client.execute(SET_UNICODE);
+    client.execute(
+        """
+        CREATE DOMAIN handle AS text COLLATE "C"; CREATE TABLE cities (code handle COLLATE "default", name text);
+        INSERT INTO cities VALUES ('ä', 'ä')""");
+    assertThat(
+            client.queryRows(
+                "SELECT upper((ARRAY[code]::handle[])[1]), upper((ARRAY[name]::handle[])[1]) FROM cities"))
+        .containsExactly("Ä|ä");
+  }
+
+  @Test
   void changesOnlyForASuperuser() throws SQLException {
     client.execute("CREATE ROLE clerk; SET ROLE clerk");
     assertFailure(client, SET_UNICODE, "42501");

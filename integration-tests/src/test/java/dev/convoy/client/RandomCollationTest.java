@@ -97,10 +97,17 @@ final class RandomCollationTest {
       String value = generator.generateValue(Scope.SUBQUERIES);
       String select = "SELECT %s AS value FROM public.towns".formatted(value);
       if (tryQuery(postgres, select).isPresent()) {
-        for (String relation : List.of("VIEW view_", "MATERIALIZED VIEW stored_")) {
-          if (tryExecute(postgres, "CREATE %s%d AS %s".formatted(relation, index, select))) {
-            addProbe("value", relation.replaceAll(".* ", "") + index);
-          }
+        // With data, PostgreSQL takes the collations from the plan, which its own dump does not
+        // keep.
+        if (tryExecute(
+            postgres,
+            """
+            CREATE VIEW view_%1$d AS %2$s;
+            CREATE MATERIALIZED VIEW stored_%1$d AS %2$s WITH NO DATA; REFRESH MATERIALIZED VIEW stored_%1$d
+            """
+                .formatted(index, select))) {
+          addProbe("value", "view_" + index);
+          addProbe("value", "stored_" + index);
         }
         if (tryExecute(
             postgres,

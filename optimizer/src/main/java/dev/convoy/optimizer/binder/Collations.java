@@ -95,8 +95,7 @@ final class Collations {
       case Term.Collated _ -> new Derivation(type.getCollation(), true);
       case Term.Operator(_, List<Term> operands) -> mergeOperands(operands, type);
       case Term.ArrayConstructor(List<Term> elements) -> mergeOperands(elements, type);
-      case Term.TypeCast(Term.ArrayConstructor(List<Term> elements), _) ->
-          mergeOperands(elements, type);
+
       case Term.TypeCast(Term operand, _) -> mergeOperands(List.of(operand), type);
       case Term.Subscript(Term array, _) -> mergeOperands(List.of(array), type);
       case Term.CaseWhen(_, _, List<Term> results, Term otherwise) ->
@@ -146,7 +145,7 @@ final class Collations {
 
   /**
    * Returns what {@code argument}, which is the bound {@code term}, contributes to the collation of
-   * a call once it is converted to {@code parameter}. Returns null if that is no text.
+   * a call or an array once it is converted to {@code parameter}. Returns null if that is no text.
    */
   @Nullable Derivation deriveArgument(Term term, Expression argument, ColumnDescriptor parameter) {
     if (isLegacy() || !parameter.type().isCollatable()) {

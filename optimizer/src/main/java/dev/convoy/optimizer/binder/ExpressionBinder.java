@@ -300,10 +300,15 @@ final class ExpressionBinder {
 
     UserTypes types = new UserTypes(context);
     ColumnDescriptor declaration = types.resolveType(typeName);
-    Expression converted = bindBaseCast(operand, declaration);
+    Expression converted = bindBaseCast(cast, declaration);
     Expression value = types.addChecksUnlessDeclared(converted, converted, declaration);
     // PostgreSQL applies a COLLATE clause on the operand to the result of the cast.
-    if (!(operand instanceof Term.Collated) && !types.hasDomainOf(converted, declaration)) {
+    boolean convertsElements =
+        operand instanceof Term.ArrayConstructor
+            && new DomainArrays(context).isDomainArray(declaration);
+    if (!(operand instanceof Term.Collated)
+        && !convertsElements
+        && !types.hasDomainOf(converted, declaration)) {
       context.collations.declareResult(cast, context.collations.findDomainCollation(declaration));
     }
     // A cast to the base type is omitted, but its result has no domain.
@@ -328,7 +333,8 @@ final class ExpressionBinder {
         && new DomainArrays(context).isDomainArray(declaration);
   }
 
-  private Expression bindBaseCast(Term operand, ColumnDescriptor declaration) {
+  private Expression bindBaseCast(Term.TypeCast cast, ColumnDescriptor declaration) {
+    Term operand = cast.operand();
     SqlType type = declaration.type();
     SqlType elementType = type.elementType();
     if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {
@@ -336,10 +342,18 @@ final class ExpressionBinder {
           new DomainArrays(context).isDomainArray(declaration)
               ? declaration.withType(elementType)
               : new ColumnDescriptor("", elementType, true, null);
-      List<Expression> values =
-          elements.stream()
-              .map(element -> castValue(element, bindTerm(element), elementDeclaration))
-              .toList();
+      List<Expression> values = new ArrayList<>();
+      Collations.Derivation collation = null;
+      for (Term element : elements) {
+        Expression value = bindTerm(element);
+        collation =
+            Collations.Derivation.merge(
+                collation, context.collations.deriveArgument(element, value, elementDeclaration));
+        values.add(castValue(element, value, elementDeclaration));
+      }
+      context.collations.declareResult(
+          cast,
+          values.isEmpty() ? new Collations.Derivation(type.getCollation(), false) : collation);
       if (values.isEmpty()) {
         return new Constant(type, List.of());
       }
