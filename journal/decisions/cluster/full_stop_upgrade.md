@@ -34,6 +34,12 @@ A marker in each node's directory was the alternative: all nodes would have run 
 
 Six kinds of definition cannot be converted. `convoy.outdated_definitions` finds them by their stored form whenever it is read, so a row disappears when its definition is created again. A list stored at the upgrade would not have noticed `CREATE OR REPLACE`.
 
+## Check with real directories
+
+Three processes of 0.3.1 were killed under transfers and inserts, with an open transaction of 50,000 rows: twice at version 5, and once at an unfinalized version 4.
+Two nodes then started with 0.4.0 beside one with 0.3.1, changed no byte, and were rolled back. After more load and another kill, all three were upgraded, and killed 0.3, 2 and 3 s into the conversion.
+Each time, every acknowledged transaction was present and whole, the open one was absent, and the index agreed with its table.
+
 ## Wrong guess
 
 `RenamePreparation` looked like code for version 4. It also serves the texts that the conversion leaves as they are, and bodies that qualify their parameters, so it stays.

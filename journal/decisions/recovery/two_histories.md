@@ -34,6 +34,6 @@ A first draft compared only the last versions. It would have refused every node 
 
 - A fork from before cluster version 6, or more than 256 metadata terms ago, is not recognized. It still stops the cluster, and the acceptance behaves as before.
 - Raft's own messages are not checked. A replica that keeps running behind a partition while all other nodes are restored and restarted can still meet their replicas.
-- The recovery simulation does not model branches. `DiscardedDiskTest` covers both orders of terms, a restart of all nodes, both choices of the operator and a late return.
+- The recovery simulation does not model branches. `DiscardedDiskTest` covers both orders of terms, a restart of all nodes, both choices of the operator and a late return. A run with four processes, in which a node without a metadata replica returned, behaved the same.
 
 **Cost.** Two more numbers in each metadata request and reply, and the list of terms in each poll. Not measured.

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * journal/decisions/execution/blocked_carriers.md.
  */
 public final class CarrierMonitor {
-  private static final Duration PERIOD = Duration.ofMillis(50);
+  private static final Duration PERIOD = Duration.ofMillis(100);
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
 
   /** The kernel keeps 15 characters of a thread's name. */
