@@ -7,7 +7,6 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
 import java.sql.SQLException;
-import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +70,6 @@ final class KnownWriteIssueTest {
           "55P03");
     }
   }
-
 
   private void expectOtherState(String bugId, String sql, String expectedState) throws Exception {
     String actualState = PendingStatement.start(client, sql, other).awaitSqlState();

@@ -7,8 +7,6 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -82,7 +80,8 @@ class RowLockQueueTest {
     for (PendingStatement waiter : waiters) {
       waiter.awaitSuccess();
     }
-    assertThat(client.queryRows("SELECT n, log FROM berths WHERE id = 1")).containsExactly("1|012345");
+    assertThat(client.queryRows("SELECT n, log FROM berths WHERE id = 1"))
+        .containsExactly("1|012345");
     assertThat(sumMetric("convoy_statement_retries_total")).isEqualTo(retryCount);
   }
 
@@ -135,7 +134,8 @@ class RowLockQueueTest {
     client.execute("SET statement_timeout = '300ms'");
     client.assertFails("57014", INCREMENT + "IN (1, 2, 3)");
     SqlClient canceled = connect();
-    PendingStatement waiter = PendingStatement.assertWaits(canceled, INCREMENT + "IN (1, 2)", holder);
+    PendingStatement waiter =
+        PendingStatement.assertWaits(canceled, INCREMENT + "IN (1, 2)", holder);
     holder.execute("SELECT pg_cancel_backend(" + waiter.processId() + ")");
     assertThat(waiter.awaitSqlState()).isEqualTo("57014");
     holder.execute("SET lock_timeout = '1ms'; " + INCREMENT + "IN (2, 3); COMMIT");
@@ -148,7 +148,9 @@ class RowLockQueueTest {
     holder.execute("BEGIN; " + INCREMENT + "= 1");
     PendingStatement batch =
         PendingStatement.assertWaits(
-            connect(), "UPDATE berths SET n = n + 1 FROM generate_series(1, 100) s WHERE id = s", client);
+            connect(),
+            "UPDATE berths SET n = n + 1 FROM generate_series(1, 100) s WHERE id = s",
+            client);
     client.execute("SET lock_timeout = '200ms'");
     for (int id = 2; id < 10; id++) {
       client.execute(INCREMENT + "= " + id);
@@ -165,11 +167,14 @@ class RowLockQueueTest {
     holder.execute("BEGIN; " + INCREMENT + "= 1");
     PendingStatement batch =
         PendingStatement.assertWaits(
-            client, "UPDATE berths SET n = n + 1 FROM generate_series(1, 100) s WHERE id = s", holder);
+            client,
+            "UPDATE berths SET n = n + 1 FROM generate_series(1, 100) s WHERE id = s",
+            holder);
     for (int id = 2; id <= 20; id++) {
       holder.execute(INCREMENT + "= " + id);
     }
-    holder.execute("INSERT INTO berths SELECT id, n FROM berths WHERE id > 90 ON CONFLICT DO NOTHING");
+    holder.execute(
+        "INSERT INTO berths SELECT id, n FROM berths WHERE id > 90 ON CONFLICT DO NOTHING");
     holder.execute("COMMIT");
     batch.awaitSuccess();
     assertThat(holder.queryValue("SELECT sum(n) FROM berths")).isEqualTo("120");
@@ -252,7 +257,12 @@ class RowLockQueueTest {
           () -> {
             for (int round = 0; round < roundCount; round++) {
               String keys =
-                  random.ints(1, keyCount + 1).distinct().limit(rowCount).mapToObj(Integer::toString).collect(Collectors.joining(","));
+                  random
+                      .ints(1, keyCount + 1)
+                      .distinct()
+                      .limit(rowCount)
+                      .mapToObj(Integer::toString)
+                      .collect(Collectors.joining(","));
               assertThat(writer.execute(sql.formatted(keys))).isEqualTo(rowCount);
             }
             return true;

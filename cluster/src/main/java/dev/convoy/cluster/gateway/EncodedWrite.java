@@ -52,7 +52,7 @@ record EncodedWrite(
         new long[0],
         false,
         null,
- new long[0],
+        new long[0],
         range);
   }
 
@@ -85,7 +85,7 @@ record EncodedWrite(
                     writes.stream()
                         .map(write -> requireNonNull(write.lockKeys))
                         .toArray(long[][]::new))),
- new long[0],
+            new long[0],
             null));
   }
 

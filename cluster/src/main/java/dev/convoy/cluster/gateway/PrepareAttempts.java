@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.Arrays;
 import com.google.common.primitives.Longs;
 import dev.convoy.cluster.lock.RowKeys;
 import dev.convoy.cluster.raft.Futures;
@@ -13,6 +12,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +41,7 @@ final class PrepareAttempts {
   private final boolean isBuffered;
   private final PendingRequests.Request request;
   private final Consumer<ShardReply.Applied> acceptanceListener;
+
   /** The keys of checked rows for whose holders the write has not waited yet. */
   private long[] checkedKeys;
 
@@ -68,7 +69,7 @@ final class PrepareAttempts {
     shardId = entry.shardId();
     channel = gateway.getChannel(shardId);
     write = entry.write();
- checkedKeys = write.checkedKeys();
+    checkedKeys = write.checkedKeys();
     this.isBuffered = isBuffered;
     this.request = request;
     this.acceptanceListener = acceptanceListener;
@@ -212,7 +213,8 @@ final class PrepareAttempts {
       }
     }
     RowLockRequest.Target target =
-        new RowLockRequest.Target(Objects.requireNonNullElse(keys, new long[0]), blocked, null, List.of(), 0, false);
+        new RowLockRequest.Target(
+            Objects.requireNonNullElse(keys, new long[0]), blocked, null, List.of(), 0, false);
     if (!rowLocks.lockKeys(
         write.statementNumber(),
         Map.of(shardId, target),

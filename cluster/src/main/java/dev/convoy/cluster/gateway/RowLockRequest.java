@@ -152,8 +152,8 @@ final class RowLockRequest {
   }
 
   synchronized boolean isHeld() {
- return phase == Phase.HELD;
-}
+    return phase == Phase.HELD;
+  }
 
   synchronized boolean hasQueued() {
     return hasQueued;

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.function.LongSupplier;
 import dev.convoy.cluster.gateway.RowLockClient.Hold;
 import dev.convoy.cluster.gateway.RowLockRequest.Progress;
 import dev.convoy.cluster.lock.LockStatus;
@@ -16,9 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,8 +67,13 @@ final class RowLockWait implements AutoCloseable {
    */
   private record Inspection(Map<Integer, List<Blocker>> blockers, boolean hasFirmBlocker) {}
 
-  RowLockWait(Gateway gateway, LockWaits waits, RowLockRequest request, Policy policy, LongSupplier inheritedRank) {
- this.inheritedRank = inheritedRank;
+  RowLockWait(
+      Gateway gateway,
+      LockWaits waits,
+      RowLockRequest request,
+      Policy policy,
+      LongSupplier inheritedRank) {
+    this.inheritedRank = inheritedRank;
     this.gateway = gateway;
     client = gateway.getRowLockClient();
     this.waits = waits;

@@ -1,8 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -21,11 +18,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -255,7 +255,7 @@ final class RowLocks {
           new RowLockRequest(
               client, transaction, ++lastNumber, statementNumber, rank, targetsByGroup);
       requests.put(lastNumber, request);
- acquiringRequests.add(request);
+      acquiringRequests.add(request);
       for (Target target : targetsByGroup.values()) {
         requestedKeyCount += KEYS_PER_REQUEST + target.keys().length;
       }
@@ -342,7 +342,7 @@ final class RowLocks {
 
   private synchronized void releaseRequest(RowLockRequest request) {
     requests.remove(request.getNumber());
- acquiringRequests.remove(request);
+    acquiringRequests.remove(request);
     addUnsentReleases(request.release());
   }
 

@@ -53,8 +53,8 @@ public final class SegmentTransaction implements AutoCloseable {
                 new long[0],
                 false,
                 null,
- new long[0],
- null));
+                new long[0],
+                null));
     ShardMap shardMap = snapshot.getShardMap();
     for (int groupId :
         table.distribution() == TableDistribution.REPLICATED

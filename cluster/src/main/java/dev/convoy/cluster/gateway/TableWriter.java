@@ -325,7 +325,7 @@ final class TableWriter {
     private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
 
     private final LongVector deletedKeys = new LongVector(SqlType.BIGINT);
- private final LongVector checkedKeys = new LongVector(SqlType.BIGINT);
+    private final LongVector checkedKeys = new LongVector(SqlType.BIGINT);
     private int repeatedDeleteCount;
     private long byteCount;
     private @Nullable LongVector replacedIds;
@@ -378,7 +378,6 @@ final class TableWriter {
       checkedRowIds.appendSelected(rowIds, indexes, offset, count);
       sendIfFull();
     }
-
 
     private int countRowIds() {
       return deletedRowIds.getRowCount() + checkedRowIds.getRowCount();
@@ -476,7 +475,7 @@ final class TableWriter {
                   .distinct()
                   .toArray();
       long[] addressedKeys = Arrays.copyOf(deletedKeys.getValues(), deletedKeys.getRowCount());
- long[] keysToCheck = Arrays.copyOf(checkedKeys.getValues(), checkedKeys.getRowCount());
+      long[] keysToCheck = Arrays.copyOf(checkedKeys.getValues(), checkedKeys.getRowCount());
       int writeNumber = lastWriteNumber.incrementAndGet();
       int writingStatement = statementNumber.getAsInt();
       CommitRequest.TableChange change =
@@ -497,7 +496,7 @@ final class TableWriter {
             checkedIds,
             isDeleteOptional,
             computeLockKeys(batch, addressedKeys),
- RowKeys.sortDistinct(keysToCheck),
+            RowKeys.sortDistinct(keysToCheck),
             null);
       };
     }
@@ -514,7 +513,7 @@ final class TableWriter {
       repeatedDeleteCount = 0;
       checkedRowIds.clear();
       deletedKeys.clear();
- checkedKeys.clear();
+      checkedKeys.clear();
       byteCount = 0;
     }
   }

@@ -130,7 +130,8 @@ record Accounts(TestCluster cluster, TableDescriptor table) {
             List.of(0, TableDescriptor.ROW_ID_ORDINAL),
             new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(id))));
     try (Snapshot snapshot = transaction.acquireSnapshot()) {
-      Batch row = transaction.lockRows(snapshot, List.of(read), null).rowsByRead().getFirst().getFirst();
+      Batch row =
+          transaction.lockRows(snapshot, List.of(read), null).rowsByRead().getFirst().getFirst();
       return row.selectColumns(new int[] {1, 0});
     }
   }

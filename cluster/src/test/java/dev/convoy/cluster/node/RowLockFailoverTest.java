@@ -44,7 +44,12 @@ final class RowLockFailoverTest {
   void startCluster() {
     cluster =
         new TestCluster(
-            directory, 5, 1, 3, ClusterConfig.DEFAULT_REPLACEMENT_DELAY, TestCluster::listSeparateRoles);
+            directory,
+            5,
+            1,
+            3,
+            ClusterConfig.DEFAULT_REPLACEMENT_DELAY,
+            TestCluster::listSeparateRoles);
     accounts = Accounts.create(cluster, "accounts");
     accounts.commitInsert(1, 0, 2);
   }
@@ -63,22 +68,31 @@ final class RowLockFailoverTest {
   /** Waits for the preferred leader, so that no other transfer follows. */
   private int findLeaderId() {
     int leaderId = listMemberIds().getFirst();
-    TestCluster.waitUntil("the preferred node leads", () -> cluster.getReplica(leaderId, 0).isLeader());
+    TestCluster.waitUntil(
+        "the preferred node leads", () -> cluster.getReplica(leaderId, 0).isLeader());
     return leaderId;
   }
 
   private int findNodeWithoutReplica() {
-    return IntStream.rangeClosed(2, 5).filter(id -> !listMemberIds().contains(id)).findFirst().orElseThrow();
+    return IntStream.rangeClosed(2, 5)
+        .filter(id -> !listMemberIds().contains(id))
+        .findFirst()
+        .orElseThrow();
   }
 
   private CompletableFuture<Map<Long, Long>> startLock(Transaction transaction, long id) {
     CompletableFuture<Map<Long, Long>> rows =
-        CompletableFuture.supplyAsync(() -> accounts.lock(transaction, id), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> accounts.lock(transaction, id), Thread::startVirtualThread);
     TestCluster.waitUntil(
         "the request waits",
         () ->
             rows.isDone()
-                || transaction.getLocks().getStatus().filter(status -> !status.waits().isEmpty()).isPresent());
+                || transaction
+                    .getLocks()
+                    .getStatus()
+                    .filter(status -> !status.waits().isEmpty())
+                    .isPresent());
     return rows;
   }
 
@@ -106,7 +120,8 @@ final class RowLockFailoverTest {
     try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
       token = RecordCodec.decode(snapshot.getReadToken(0), GroupReadToken.class).token();
     }
-    LogPosition later = new LogPosition(token.position().term() + 1, token.position().index() + 1000);
+    LogPosition later =
+        new LogPosition(token.position().term() + 1, token.position().index() + 1000);
     RowLockProtocol.Request request =
         new RowLockProtocol.Acquire(
             new TransactionId(1, 1),
@@ -180,7 +195,8 @@ final class RowLockFailoverTest {
       CompletableFuture<Map<Long, Long>> rows = startLock(waiter, 0);
       if (movesReplica) {
         int spareId = findNodeWithoutReplica();
-        cluster.moveGroup(0, listMemberIds().stream().map(id -> id == leaderId ? spareId : id).toList());
+        cluster.moveGroup(
+            0, listMemberIds().stream().map(id -> id == leaderId ? spareId : id).toList());
       } else {
         cluster.stopCleanly(leaderId);
       }
@@ -212,7 +228,8 @@ final class RowLockFailoverTest {
     interceptor.setHandler(
         call ->
             call.endpointName().equals(RowLockProtocol.CALL.name())
-                ? call.send().whenComplete((reply, _) -> replyCount.addAndGet(reply == null ? 0 : 1))
+                ? call.send()
+                    .whenComplete((reply, _) -> replyCount.addAndGet(reply == null ? 0 : 1))
                 : call.send());
     for (int round = 0; round < 5; round++) {
       try (Transaction transaction = accounts.begin(leaderId)) {

@@ -188,7 +188,10 @@ final class DataStatementRunner {
   }
 
   private static void lockForRetry(
-      Statement.Bindable statement, List<Constant> parameters, StatementContext context, WriteRetrier.Prelocking prelocking) {
+      Statement.Bindable statement,
+      List<Constant> parameters,
+      StatementContext context,
+      WriteRetrier.Prelocking prelocking) {
     if (context.bindStatement(statement, parameters) instanceof BoundStatement.Write write) {
       if (prelocking == WriteRetrier.Prelocking.TABLE) {
         new RetryLocks(context).lockTable(write.table());

@@ -1,6 +1,5 @@
 package dev.convoy.server.session;
 
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.Snapshot;
@@ -20,7 +19,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +123,8 @@ final class WriteRetrier {
             || (!isAutocommit && needsNewTransaction(failure, requireNonNull(savepoint)))) {
           throw failure;
         }
-        boolean hasExpired = hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos, switchNanos);
+        boolean hasExpired =
+            hasRetryTimeExpired(trace, failure, retryCount, rowWaitNanos, switchNanos);
         if (isRowConflict(reason) && rowLocker != null && prelocking != Prelocking.TABLE) {
           prelocking = hasExpired ? Prelocking.TABLE : selectPrelocking(retryCount, trace);
         } else if (!hasExpired) {
@@ -180,7 +180,8 @@ final class WriteRetrier {
 
   private static Prelocking selectPrelocking(int retryCount, StatementTrace trace) {
     return retryCount > 0
-            || trace.getRowCount() >= Limits.getLimit("rows locked for a retry", 1, MIN_LOCKED_ROW_COUNT)
+            || trace.getRowCount()
+                >= Limits.getLimit("rows locked for a retry", 1, MIN_LOCKED_ROW_COUNT)
         ? Prelocking.ROWS
         : Prelocking.NONE;
   }
@@ -237,9 +238,7 @@ final class WriteRetrier {
     }
   }
 
-  /**
-   * Even a slow statement is repeated a few times after the loss of a node or a row conflict.
-   */
+  /** Even a slow statement is repeated a few times after the loss of a node or a row conflict. */
   private boolean hasRetryTimeExpired(
       StatementTrace trace,
       SqlException failure,

@@ -7,7 +7,6 @@ import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.copy.NotNullConstraint;
-import dev.convoy.server.settings.Setting;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -107,7 +106,6 @@ record UpsertChecks(
             && (trace.getRetryCount() <= MAX_UNTIMED_RETRY_COUNT
                 || trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos()));
   }
-
 
   /**
    * Runs {@code action}, which writes the rows, and awaits their checks. It must write only the
