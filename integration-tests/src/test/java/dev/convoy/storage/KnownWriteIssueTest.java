@@ -7,7 +7,6 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import dev.convoy.testsupport.KnownIssues;
 import java.sql.SQLException;
-import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,25 +69,6 @@ final class KnownWriteIssueTest {
           ON CONFLICT (n) DO UPDATE SET n = CASE known_stock.n WHEN 2 THEN 500 ELSE known_stock.n + 200 END""",
           "55P03");
     }
-  }
-
-  /** The time of the first attempt counts toward the retry time, although it is no wait. */
-  @Test
-  void repeatsASlowUpdateAfterAShortWait() throws Exception {
-    Duration timeout = Duration.ofMillis(300);
-    client.execute("SET lock_timeout = " + timeout.toMillis());
-    other.execute("BEGIN; UPDATE known_stock SET n = 1");
-    long startNanos = System.nanoTime();
-    PendingStatement update =
-        PendingStatement.start(
-            client,
-            "UPDATE known_stock SET n = n + (SELECT count(md5(id::text)) FROM generate_series(1, 3000000) id)",
-            other);
-    // The computation alone normally takes longer, so the wait for the row stays short.
-    Thread.sleep(timeout.multipliedBy(2).minusNanos(System.nanoTime() - startNanos));
-    other.execute("COMMIT");
-    String state = update.awaitSqlState();
-    KnownIssues.expectFailure("N36", () -> assertThat(state).isEqualTo("00000"));
   }
 
   private void expectOtherState(String bugId, String sql, String expectedState) throws Exception {

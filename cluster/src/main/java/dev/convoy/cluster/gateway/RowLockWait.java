@@ -15,9 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +38,14 @@ final class RowLockWait implements AutoCloseable {
   private final LockWaits waits;
   private final RowLockRequest request;
   private final Policy policy;
+  private final LongSupplier inheritedRank;
   private final long startNanos = System.nanoTime();
   private final Map<Integer, List<Blocker>> blockersByGroup = new HashMap<>();
   private @Nullable CompletableFuture<Inspection> inspection;
   private boolean isBlocked;
   private long blockedNanos;
   private long nextInspectionNanos = startNanos;
+  private long nextInheritanceNanos = startNanos;
   private int inspectionCount;
   private int eventCount;
 
@@ -65,7 +67,13 @@ final class RowLockWait implements AutoCloseable {
    */
   private record Inspection(Map<Integer, List<Blocker>> blockers, boolean hasFirmBlocker) {}
 
-  RowLockWait(Gateway gateway, LockWaits waits, RowLockRequest request, Policy policy) {
+  RowLockWait(
+      Gateway gateway,
+      LockWaits waits,
+      RowLockRequest request,
+      Policy policy,
+      LongSupplier inheritedRank) {
+    this.inheritedRank = inheritedRank;
     this.gateway = gateway;
     client = gateway.getRowLockClient();
     this.waits = waits;
@@ -86,6 +94,7 @@ final class RowLockWait implements AutoCloseable {
         return grants;
       }
       policy.cancellationCheck().run();
+      inheritRank();
       if (inspection != null && inspection.isDone()) {
         Inspection result = inspection.join();
         inspection = null;
@@ -100,6 +109,14 @@ final class RowLockWait implements AutoCloseable {
         throw new SqlException(
             SqlState.QUERY_CANCELED, "canceling statement due to user request", e);
       }
+    }
+  }
+
+  /** The members of a deadlock lower each other's ranks until it is found, so this is paced. */
+  private void inheritRank() {
+    long now = System.nanoTime();
+    if (now - nextInheritanceNanos >= 0 && request.tryOvertake(inheritedRank.getAsLong())) {
+      nextInheritanceNanos = now + Math.min((now - startNanos) / 4, MAX_INTERVAL_NANOS);
     }
   }
 
@@ -161,8 +178,7 @@ final class RowLockWait implements AutoCloseable {
         return new Inspection(found, true);
       }
     }
-    long lead = ThreadLocalRandom.current().nextInt(1, RowLockClient.RANKS_PER_MICROSECOND);
-    if (!overtaken.isEmpty() && request.tryOvertake(minRank - lead)) {
+    if (!overtaken.isEmpty() && request.tryOvertake(RowLockClient.createRankBefore(minRank))) {
       overtaken.stream().distinct().forEach(client::reportOvertaking);
     }
     return new Inspection(found, false);
@@ -206,7 +222,11 @@ final class RowLockWait implements AutoCloseable {
       nextInspectionNanos = waits.limitToLockTimeout(blockedNanos, nextInspectionNanos);
     }
     if (waitedNanos > SHORT_WAIT_NANOS && policy.mayFindDeadlocks().getAsBoolean()) {
-      breakDeadlock(blockers);
+      // Each received probe is read once, and must reach all blockers. An own one is repeated.
+      breakDeadlock(
+          gateway.getDeadlockBreaker().hasProbes(request.getTransaction())
+              ? blockersByGroup.values().stream().flatMap(List::stream).toList()
+              : blockers);
     }
     return true;
   }

@@ -18,11 +18,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ final class RowLocks {
 
   private static final Duration SELECTION_DELAY_PER_KEY = Duration.ofNanos(100_000);
 
+  private static final int MAX_HELD_KEY_COUNT = 1 << 17;
   private static final int MAX_UNSENT_KEY_COUNT = 1 << 14;
 
   /** A request takes as much of a leader's memory as this many keys. */
@@ -52,6 +56,9 @@ final class RowLocks {
   @GuardedBy("this")
   private final NavigableMap<Integer, RowLockRequest> requests = new TreeMap<>();
 
+  @GuardedBy("this")
+  private final Set<RowLockRequest> acquiringRequests = new LinkedHashSet<>();
+
   /** The requests whose locks the end of the statement releases, except those of written keys. */
   @GuardedBy("this")
   private final List<StatementRequest> statementRequests = new ArrayList<>();
@@ -62,6 +69,10 @@ final class RowLocks {
   @GuardedBy("this")
   private int unsentKeyCount;
 
+  /** The keys that were requested since the last {@link #releasePrepared}, also released ones. */
+  @GuardedBy("this")
+  private long requestedKeyCount;
+
   @GuardedBy("this")
   private int lastNumber;
 
@@ -70,6 +81,12 @@ final class RowLocks {
 
   @GuardedBy("this")
   private boolean isClosed;
+
+  /**
+   * Below the rank of each request that has waited for a held lock of this transaction. Its own
+   * requests take this rank, so that they never wait for a request that waits for them.
+   */
+  private final AtomicLong inheritedRank = new AtomicLong(Long.MAX_VALUE);
 
   /** Names the snapshot and the prepares of this transaction that a shard's rows must include. */
   interface TokenFactory {
@@ -224,7 +241,7 @@ final class RowLocks {
   }
 
   private RowLockWait createWait(RowLockRequest request, RowLockWait.Policy policy) {
-    return new RowLockWait(gateway, waits, request, policy);
+    return new RowLockWait(gateway, waits, request, policy, inheritedRank::get);
   }
 
   private RowLockRequest startRequest(
@@ -238,13 +255,18 @@ final class RowLocks {
           new RowLockRequest(
               client, transaction, ++lastNumber, statementNumber, rank, targetsByGroup);
       requests.put(lastNumber, request);
+      acquiringRequests.add(request);
+      for (Target target : targetsByGroup.values()) {
+        requestedKeyCount += KEYS_PER_REQUEST + target.keys().length;
+      }
     }
-    request.queueAt(rank);
+    request.queueAt(Math.min(rank, inheritedRank.get()));
     return request;
   }
 
   /** {@code statementKeys} is null if the request outlasts its statement. */
   private synchronized void recordHold(RowLockRequest request, long @Nullable [] statementKeys) {
+    acquiringRequests.remove(request);
     if (firstHoldNanos == null) {
       firstHoldNanos = System.nanoTime();
     }
@@ -294,6 +316,17 @@ final class RowLocks {
     }
   }
 
+  /** Returns whether the locks may take much of the leaders' memory. */
+  synchronized boolean isLarge() {
+    return requestedKeyCount > Limits.getLimit("held row locks", 1, MAX_HELD_KEY_COUNT);
+  }
+
+  /** Releases all locks. Call between statements, once their prepares hold the written rows. */
+  synchronized void releasePrepared() {
+    releaseStatements(0);
+    requestedKeyCount = 0;
+  }
+
   /** Releases the locks of the statements from {@code firstStatement} on. */
   synchronized void releaseStatements(int firstStatement) {
     statementRequests.removeIf(held -> held.request().getStatementNumber() >= firstStatement);
@@ -309,6 +342,7 @@ final class RowLocks {
 
   private synchronized void releaseRequest(RowLockRequest request) {
     requests.remove(request.getNumber());
+    acquiringRequests.remove(request);
     addUnsentReleases(request.release());
   }
 
@@ -338,19 +372,24 @@ final class RowLocks {
 
   /** Moves the requests that are not yet held to the ends of their queues. */
   synchronized void requeueRequests() {
-    requests.values().forEach(request -> request.queueAt(client.createRank()));
+    acquiringRequests.forEach(request -> request.queueAt(client.createRank()));
   }
 
   synchronized void handleContention(RowLockProtocol.Contention contention) {
     RowLockRequest request = requests.get(contention.number());
     if (request != null) {
       request.handleContention(contention);
-    } else {
+    } else if (contention.number() != RowLockProtocol.PREPARE_NUMBER) {
       client.tellLeader(
           contention.groupId(),
           new RowLockProtocol.Release(
               contention.transaction(),
               List.of(new RowLockProtocol.Retained(contention.number(), new long[0]))));
+      return;
+    }
+    if ((request == null || request.isHeld()) && contention.waiterRank() <= inheritedRank.get()) {
+      inheritedRank.set(RowLockClient.createRankBefore(contention.waiterRank()));
+      acquiringRequests.forEach(RowLockRequest::wake);
     }
   }
 

@@ -104,6 +104,15 @@ final class GroupReconciler {
       }
       return;
     }
+    // A leader that removes itself would lose its row locks.
+    if (groupId != Topology.METADATA_GROUP_ID
+        && !targetIds.contains(localNodeId)
+        && memberIds.stream()
+            .filter(targetIds::contains)
+            .anyMatch(
+                id -> isCurrent(groupId, leader, id) && transferLeadership(groupId, leader, id))) {
+      return;
+    }
     // A receiver that has seen the move cancelled since its reply may have deleted its replica.
     if (new Voters(List.of(memberIds)).mayChangeTo(targetIds, host.pollReplicas(groupId, targetIds))
         && topology.getTopology().listLiveTargetIds(groupId).equals(targetIds)
@@ -157,9 +166,10 @@ final class GroupReconciler {
   }
 
   private boolean isReadyToLead(int groupId, RunningReplica<?> leader, int nodeId) {
-    if (isSuspect.test(nodeId)) {
-      return false;
-    }
+    return !isSuspect.test(nodeId) && isCurrent(groupId, leader, nodeId);
+  }
+
+  private boolean isCurrent(int groupId, RunningReplica<?> leader, int nodeId) {
     long lastIndex = leader.getLastPosition().index();
     ReplicaStatus status = host.pollReplicas(groupId, List.of(nodeId)).get(nodeId);
     return status != null

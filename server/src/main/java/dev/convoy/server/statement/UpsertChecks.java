@@ -7,7 +7,6 @@ import dev.convoy.plan.catalog.RowAddress;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.copy.NotNullConstraint;
-import dev.convoy.server.settings.Setting;
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -105,16 +104,7 @@ record UpsertChecks(
         || (trace.hasLastAttemptWaited()
             && trace.getRetryCount() <= MAX_CHECKED_RETRY_COUNT
             && (trace.getRetryCount() <= MAX_UNTIMED_RETRY_COUNT
-                || trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos())
-            && !hasUsedHalfOfLockTimeout());
-  }
-
-  /** The retries end at lock_timeout, and an attempt without the check must still fit. */
-  private boolean hasUsedHalfOfLockTimeout() {
-    Duration timeout = Duration.ofMillis(context.settings().getMilliseconds(Setting.LOCK_TIMEOUT));
-    return timeout.isPositive()
-        && context.trace().getDurationNanos() - context.trace().getTableWaitNanos()
-            > timeout.toNanos() / 2;
+                || trace.getRetryNanos() < MAX_CHECKED_RETRY_TIME.toNanos()));
   }
 
   /**
