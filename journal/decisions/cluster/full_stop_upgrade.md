@@ -20,6 +20,8 @@ So `UpgradeBarrier` blocks the start, before any file changes, until all members
 
 A waiting node opens no SQL port, so that clients use their next host; its log names the step, and so do `cluster start` and `cluster restart`.
 
+The members come from the saved topologies, which follow the metadata log by a heartbeat. A test that stopped the cluster 50 ms after a node had joined showed that this node is not awaited. It can only be refused until it runs the new build too.
+
 **Rejected.** A barrier in the metadata log needs a running group, which has already written new entries. A timeout would convert exactly when an operator is slow to notice the mistake.
 
 ## What the first start must remember

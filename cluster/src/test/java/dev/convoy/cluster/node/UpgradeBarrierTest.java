@@ -89,6 +89,9 @@ final class UpgradeBarrierTest {
     cluster.waitUntilUp();
     TestCluster.waitUntil(
         "node 4 has saved the topology", () -> NodeDirectory.hasTopology(cluster.getDirectory(4)));
+    TestCluster.waitUntil(
+        "node 1 knows node 4",
+        () -> cluster.getNode(1).getKnownMembers().listNodeIds().contains(4));
     stopAtEarlierFormat(4, 1, 2);
     var starts = Stream.of(1, 2, 3).map(cluster::startInBackground).toList();
     Thread.sleep(OBSERVATION_TIME);
