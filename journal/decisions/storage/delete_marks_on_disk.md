@@ -42,8 +42,26 @@ A node that is short of disk or heap measures what it retains only for snapshots
 
 ## Measurements
 
+All on single cores of a machine that others kept busy.
+
+The load of the problem now updates all 18 million rows in 402 s, with 26 MB of live heap at the end, and the node restarts with the same memory. An earlier run, which still sorted the versions, reached 13.5 million rows in
+420 s, at a load average of 150.
+
+`ChangeStreamBenchmark DIRECTORY ASCENDING 1 13 40 240`, with a limit of 5 MB for marks: CPU microseconds for each changed row of a table with two indexes, over the last 120 rounds.
+
+| Horizon | Method | 0.3.1 | This |
+|---|---|---|---|
+| 3 rounds behind | Both builds at once on one core | 37.1, 39.6, 43.5 | 37.1, 40.0, 43.3 |
+| 3 rounds behind | Alternately | 29.9, 29.4, 34.4 | 34.3, 31.4, 35.2 |
+| Held (`-DhorizonLag=100000`) | Both builds at once on one core | 43.5, 43.5, 44.5 | 44.2, 44.1, 45.2 |
+| Held | Alternately | 32.3, 33.7, 37.2 | 34.8, 37.8, 39.5 |
+
+The machine slowed down during the alternating runs, and the new build ran second in each pair. Sharing a core exposes both to the same neighbours. By that method, spilling adds 1.3 to 1.9 µs of background work, and lookups and commands cost no more.
+With a limit of 2 MB it was 5% of the profile. The files added about 2 bytes for each mark. The scan times of these runs vary by a factor of two in both builds, and show no difference.
+
 A directory that 0.3.1 left after its `OutOfMemoryError`, and could not open again, opened with the same 256 MB in 25 s, and had all 10,170,000 acknowledged updates.
 
 ## Wrong guesses
 
-- The first version kept 17 quantiles of the versions, and sorted all of them for each new file. A histogram needs one pass, and gives the same kind of bound.
+- The first version kept 17 quantiles of the versions, and sorted all of them for each new file. A histogram needs one pass, and gives the same kind of bound. With a limit of 2 MB, background work took 5.9 µs a row more than in 0.3.1 with the sort, and 4.1 µs without (one run each).
+- The first comparison without an old snapshot showed the new build 15% slower, in phases that had not changed too. It was the machine.

@@ -25,6 +25,8 @@ unknown one raises 0A000 too. Neither is reported as corruption, which would sta
 - The header's checksum covers the format version. With formats 2 and 3 a corrupt version was nearly harmless, but a 4 that reads as 3 would decode a valid header by the wrong rules.
 - Gateways always write format 4, because this release serves only at cluster version 6. A replica writes the format of the version at which the job or entry was logged. `SegmentFormatTest` compares the earlier formats with the checksums of release 0.3.1.
 
+A freight load of 2 million shipments with its invoices and indexes takes 142,043,911 bytes in format 4, against 142,043,619 in format 3, and 13.6 against 14.4 s of the node's CPU (one run each).
+
 Rules for later work:
 
 1. The entries of a released section never change. Another layout takes another tag, and another encoding the next number.
