@@ -156,7 +156,10 @@ final class RandomQueryTest {
             random.nextInt(8) == 0,
             seed / 4 % 4 == 0,
             random.nextInt(3) == 0 ? 0 : seed + 1);
-    new SqlClient(convoy).execute(variant.toSql());
+    // With verified plans, the optimizer sees parameters in place of most constants.
+boolean isVerified = random.nextInt(Integer.getInteger("random.queriesPerVerifiedPlan", 8)) == 0;
+String setVariant = variant.toSql() + "SET convoy.verify_plans = " + isVerified + ";";
+new SqlClient(convoy).execute(setVariant);
     QueryOutcome actual = execute(convoy, query);
     if (actual.isEquivalent(expected)) {
       return;
@@ -167,7 +170,7 @@ final class RandomQueryTest {
               + seed
               + ": "
               + setTimeZone
-              + variant.toSql()
+              + setVariant
               + "\n"
               + query.toSql()
               + ";\n"
@@ -192,7 +195,7 @@ final class RandomQueryTest {
             + seed
             + ": "
             + setTimeZone
-            + variant.toSql()
+            + setVariant
             + "\n"
             + minimal.toSql()
             + ";\n"

@@ -82,7 +82,7 @@ public final class PlanCache {
   }
 
   /** Returns how many queries have been optimized for this cache. */
-  long getSearchCount() {
+  public long getSearchCount() {
     return searchCount.sum();
   }
 
