@@ -13,6 +13,7 @@
 - [Lookups without pairs](optimizer/lookups.md)
 - [Other phrasings of a query](optimizer/phrasings.md)
 - [Caching plans by shape](optimizer/plan_cache.md)
+- [One prepared plan](optimizer/prepared_plans.md)
 - [Plan search: a memo by node identity, with a set of winners per group](optimizer/plan_search.md)
 - [Planning on nodes without shards](optimizer/remote_planning.md)
 - [Wrong estimates and frequent keys at run time](optimizer/replanning.md)

@@ -13,6 +13,11 @@ public final class NameLists {
       Pattern.compile("\\s*+(?:%1$s\\s*+(?:,\\s*+%1$s\\s*+)*+)?".formatted(NAME));
   private static final Pattern ELEMENT = Pattern.compile("(?:\"[^\"]*+\")++|[^\\s,\"][^,]*+");
 
+  // Each statement parses its search path, which is nearly always that of the previous one.
+  private static volatile ParsedList lastList = new ParsedList("", List.of());
+
+  private record ParsedList(String text, List<String> names) {}
+
   private NameLists() {}
 
   public static boolean isValid(String text) {
@@ -21,6 +26,15 @@ public final class NameLists {
 
   /** Accepts invalid text too, because a stored default must not prevent a login. */
   public static List<String> parseNames(String text) {
+    ParsedList list = lastList;
+    if (!list.text().equals(text)) {
+      list = new ParsedList(text, splitNames(text));
+      lastList = list;
+    }
+    return list.names();
+  }
+
+  private static List<String> splitNames(String text) {
     return ELEMENT
         .matcher(text)
         .results()

@@ -1,5 +1,7 @@
 package dev.convoy.distributed.schedule;
 
+import dev.convoy.types.SqlType;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.SpreadKeyHashes;
@@ -106,10 +108,20 @@ public final class FetchKeys {
       shardIds.forEach(shardId -> keys.addAll(requireNonNull(keysByShard.get(shardId))));
       values.put(shardKey, keys);
     }
-    return new KeyValues(values);
+    List<KeyValues.ColumnValues> columns = new ArrayList<>(values.size());
+values.forEach((column, constants) -> {
+  SqlType type = constants.iterator().next().type();
+  // Only the constants of the scan's own filter can differ in type, and that filter remains.
+  if (constants.stream().allMatch(constant -> constant.type().equals(type))) {
+    List<@Nullable Object> boxed = new ArrayList<>(constants.size());
+    constants.forEach(constant -> boxed.add(constant.value()));
+    columns.add(new KeyValues.ColumnValues(scan.columns().indexOf(column), type, boxed));
+  }
+});
+return new KeyValues(columns);
   }
 
-  private static Scan findScan(PlanNode node) {
+  static Scan findScan(PlanNode node) {
     return node instanceof Scan found ? found : findScan(node.getInputs().getFirst());
   }
 

@@ -1,5 +1,7 @@
 package dev.convoy.distributed.schedule;
 
+import org.jspecify.annotations.Nullable;
+
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -16,13 +18,19 @@ import java.util.Map;
 import java.util.Set;
 
 /** The values to which one execution of a fetch restricts columns of its scan. */
-public record KeyValues(Map<Column, Set<Constant>> valuesByColumn) {
+public record KeyValues(List<ColumnValues> columns) {
+  /** The boxed {@code values} of the scan's column at {@code columnIndex}. */
+  record ColumnValues(int columnIndex, SqlType type, List<@Nullable Object> values) {}
+
   /** Returns {@code input}, that of the fetch, with these values in place of runtime filters. */
   public PlanNode restrictInput(PlanNode input) {
     if (input instanceof Scan scan) {
       List<Expression> conjuncts = new ArrayList<>();
-      valuesByColumn.forEach(
-          (column, constants) -> conjuncts.add(new InList(column, List.copyOf(constants))));
+      for (ColumnValues column : columns) {
+  List<Constant> constants = new ArrayList<>(column.values().size());
+  column.values().forEach(value -> constants.add(new Constant(column.type(), value)));
+  conjuncts.add(new InList(scan.columns().get(column.columnIndex()), constants));
+}
       conjuncts.add(scan.filter());
       return new Scan(
           scan.table(),
@@ -37,7 +45,7 @@ public record KeyValues(Map<Column, Set<Constant>> valuesByColumn) {
     // far.
     return input instanceof TopNPerKey top
             && top.keys().stream()
-                .allMatch(key -> valuesByColumn.getOrDefault(key, Set.of()).size() == 1)
+                .allMatch(key -> hasSingleValue(FetchKeys.findScan(input), key))
         ? new Limit(
             restricted,
             top.order(),
@@ -45,5 +53,9 @@ public record KeyValues(Map<Column, Set<Constant>> valuesByColumn) {
             new Constant(SqlType.BIGINT, null),
             false)
         : input.withInputs(List.of(restricted));
+  }
+
+  private boolean hasSingleValue(Scan scan, Column key) {
+    return columns.stream().anyMatch(column -> scan.columns().get(column.columnIndex()).equals(key) && column.values().size() == 1);
   }
 }

@@ -42,7 +42,7 @@ public record Invocation(
   }
 
   public byte[] encode() {
-    return RecordCodec.encodeSharing(this);
+    return RecordCodec.encode(this);
   }
 
   AttemptStart.Program createProgram(PlanTemplate template) {

@@ -106,8 +106,8 @@ public final class Optimizer {
   }
 
   /** Returns the guards for the plans found so far. */
-  public PlanGuards createGuards() {
-    return PlanGuards.create(plan, indexes.getAssumptions(), parameterValues, catalog, context);
+  public PlanGuards createGuards(boolean isFetchPlan) {
+    return PlanGuards.create(plan, isFetchPlan, indexes.getAssumptions(), parameterValues, catalog, context);
   }
 
   /** Returns the cheapest plan under the statistics and the corrections so far. */

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.types.TypeKind;
+
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -74,10 +76,10 @@ record OuterScope(
             }
           } else if (conjunct instanceof Comparison(var operator, Column column, Parameter value)
               && operator == ComparisonOperator.EQUAL
-              && column.type().equals(value.type())
+              && holdsAllValues(column.type(), value.type())
               && isInterchangeable(column.type())
               && context.isComputable(column, root)) {
-            replacements.put(column, value);
+            replacements.put(column, new Parameter(value.index(), column.type(), value.sample()));
           }
         }
         collectEqualities(filter.input(), root, context, replacements);
@@ -89,6 +91,13 @@ record OuterScope(
           collectEqualities(node.getInputs().getFirst(), root, context, replacements);
       default -> {}
     }
+  }
+
+  /** An integer is compared with a wider one without a cast. */
+  private static boolean holdsAllValues(SqlType type, SqlType other) {
+    return type.equals(other)
+        || (type.kind() == TypeKind.BIGINT && other.isInteger())
+        || (type.kind() == TypeKind.INTEGER && other.kind() == TypeKind.SMALLINT);
   }
 
   /**

@@ -35,10 +35,12 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
   private static final int MAX_RECORD_COUNT = 20_000;
 
   private final BoundQuery query;
+private final Catalog catalog;
   private final EvaluationContext evaluation;
   private final ValueHider hider = new ValueHider();
   private final Set<Long> tableIds = new TreeSet<>();
-  private int recordCount;
+  private @Nullable QueryFamily family;
+private int recordCount;
   private boolean isCacheable = true;
 
   record FamilyKey(PlanEnvironment environment, ByteBuffer template)
@@ -54,7 +56,8 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
     }
   }
 
-  BoundQueryLookup(BoundQuery query, EvaluationContext evaluation) {
+  BoundQueryLookup(BoundQuery query, Catalog catalog, EvaluationContext evaluation) {
+this.catalog = catalog;
     this.query = query;
     this.evaluation = evaluation;
   }
@@ -72,7 +75,7 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
       PlanEnvironment environment,
       EvaluationContext evaluation,
       boolean needsOwnEstimates) {
-    BoundQueryLookup lookup = new BoundQueryLookup(query, evaluation);
+    BoundQueryLookup lookup = new BoundQueryLookup(query, catalog, evaluation);
     FamilyKey key = isPlainScan(query.plan()) ? null : lookup.tryCreateKey(environment);
     if (key == null) {
       return ExecutablePlan.search(
@@ -82,8 +85,8 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
     if (family == null || !family.isValidFor(catalog, lookup::listIndexes)) {
       List<Constant> values = lookup.getValues();
       family = new QueryFamily(lookup.listIndexes(catalog), values.size(), values);
-      cache.putEntry(key, family);
-    }
+      cache.putEntry(key, family); }
+lookup.family = family;
     return requireNonNull(
             new PlanSelector(cache, family, lookup, catalog, environment, evaluation)
                 .selectPlan(
@@ -99,8 +102,8 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
   }
 
   @Override
-  public PlanNode getTemplate() {
-    return hider.hideConstants(query.plan());
+  public List<ValueUse> getUses() {
+    return requireNonNull(family).getUses(this::createTemplate, catalog);
   }
 
   @Override
@@ -109,7 +112,7 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
         ? query
         : query.withPlan(
             NodeExpressions.mapAllExpressions(
-                getTemplate(),
+                createTemplate(),
                 expression ->
                     ParameterValues.replaceParameters(
                         expression, parameter -> substitutes.get(parameter.index()))));
@@ -118,6 +121,10 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
   @Override
   public EvaluationContext getPlanningContext() {
     return evaluation;
+  }
+
+  private PlanNode createTemplate() {
+    return hider.hideConstants(query.plan());
   }
 
   /** Optimizing such a plan takes little longer than computing its key. */
@@ -148,9 +155,9 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
     return record instanceof Expression node ? hider.hideOperands(node) : record;
   }
 
-  private List<Object> listIndexes(Catalog catalog) {
+  private List<Object> listIndexes(Catalog current) {
     List<Object> indexes = new ArrayList<>();
-    tableIds.forEach(tableId -> indexes.addAll(catalog.getIndexes(tableId)));
+    tableIds.forEach(tableId -> indexes.addAll(current.getIndexes(tableId)));
     return indexes;
   }
 }

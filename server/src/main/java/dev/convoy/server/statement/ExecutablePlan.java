@@ -34,7 +34,11 @@ record ExecutablePlan(
         found, optimizer.addLimits(found, environment.replanRowCount()), null);
   }
 
-  /** {@code root} must have the shape of the present one. */
+  boolean isFetchPlan() {
+return !executable.listFetches().isEmpty();
+}
+
+/** {@code root} must have the shape of the present one. */
   ExecutablePlan withRoot(PlanNode root, @Nullable PlanInstance newInstance) {
     PhysicalPlan plan =
         new PhysicalPlan(

@@ -19,11 +19,18 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether hiding values has made a plan worse. */
 final class PlanComparator {
   private static final double MAX_COST_RATIO = 1.1;
+// Less than the search for a fetch plan takes.
+private static final double SEARCH_COST_MILLIS = 0.5;
 
   /** A conjunct of a scan. {@code operator} is null unless it compares a column with a constant. */
   private record Restriction(Set<Integer> ordinals, @Nullable ComparisonOperator operator) {}
 
   private PlanComparator() {}
+
+  /** For hidden keys, which reach other scans as runtime filters instead of constants. */
+  static boolean isCheapEnough(ExecutablePlan generic, ExecutablePlan specific) {
+    return generic.found().cost() <= MAX_COST_RATIO * specific.found().cost() + SEARCH_COST_MILLIS;
+  }
 
   /**
    * Returns whether {@code generic} has the operators and the cost of {@code specific}, and its
@@ -34,7 +41,7 @@ final class PlanComparator {
     PhysicalPlan second = specific.executable();
     return generic.found().cost() <= MAX_COST_RATIO * specific.found().cost()
         && first.workersPerShard() == second.workersPerShard()
-        && (Objects.equals(first.shardIds(), second.shardIds()) || !first.listFetches().isEmpty())
+        && (Objects.equals(first.shardIds(), second.shardIds()) || generic.isFetchPlan())
         && hasSameShape(first.root(), second.root());
   }
 

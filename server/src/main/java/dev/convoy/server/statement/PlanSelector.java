@@ -1,5 +1,8 @@
 package dev.convoy.server.statement;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.schedule.SchedulingConfig;
@@ -33,12 +36,12 @@ import org.jspecify.annotations.Nullable;
  * hidden values that pass its {@link PlanGuards}. Only values that have varied are hidden.
  *
  * <p>Each {@link Level} also hides the values of the lower ones. Keys are hidden only in a fetch
- * plan, which finds their shards when it runs. Operands and bounds are hidden from their second
+ * plan, which finds their shards when it runs, and is about as cheap as a plan that knows them. Operands and bounds are hidden from their second
  * miss on, if that gives a plan as good as that of the next lower level.
  */
 final class PlanSelector {
   private static final int MAX_VARIANT_COUNT = 6;
-  private static final PlanGuards NO_GUARDS = new PlanGuards(List.of(), List.of());
+  
 
   private final PlanCache cache;
   private final QueryFamily family;
@@ -54,8 +57,8 @@ final class PlanSelector {
   interface ValuedQuery {
     List<Constant> getValues();
 
-    /** Returns the bound plan with a parameter in place of each value. */
-    PlanNode getTemplate();
+    /** Returns the use of each value. */
+List<ValueUse> getUses();
 
     /** Returns the query with {@code substitutes}, constants and parameters, for its values. */
     BoundQuery bindValues(List<Expression> substitutes);
@@ -140,7 +143,7 @@ final class PlanSelector {
   private void findHideableValues() {
     for (int index = 0; index < values.size(); index++) {
       if (family.recordValue(index, values.get(index)) || environment.forcesParameters()) {
-        uses = family.getUses(query::getTemplate, catalog);
+        uses = query.getUses();
         hideableIndexes.set(index, uses.get(index).canHide(values.get(index), values, evaluation));
       }
     }
@@ -156,7 +159,11 @@ final class PlanSelector {
     };
   }
 
-  private boolean hidesValue(Predicate<ValueUse> predicate) {
+  private boolean hidesKey() {
+return hidesValue(use -> !use.keys().isEmpty());
+}
+
+private boolean hidesValue(Predicate<ValueUse> predicate) {
     return hideableIndexes.stream().anyMatch(index -> predicate.test(uses.get(index)));
   }
 
@@ -185,10 +192,12 @@ final class PlanSelector {
     if (key.level() == Level.NONE) {
       return searchSpecificPlan(key);
     }
-    if (key.level() == Level.KEY
-        || (key.level() == Level.BOUND && environment.forcesParameters())) {
-      SelectedPlan plan = searchPlan(key, _ -> true);
-      return plan != null ? plan : createPlan(lowerKeys);
+    if (key.level() == Level.KEY || (key.level() == Level.BOUND && environment.forcesParameters())) {
+      Supplier<Optional<SelectedPlan>> lower = Suppliers.memoize(() -> Optional.ofNullable(createPlan(lowerKeys)));
+      SelectedPlan plan =
+          searchPlan(key, generic -> key.level() == Level.BOUND || !hidesKey()
+              || lower.get().stream().allMatch(known -> PlanComparator.isCheapEnough(generic, known.plan())));
+      return plan != null ? plan : lower.get().orElse(null);
     }
     SelectedPlan reference = createPlan(lowerKeys);
     if (reference != null && cache.findEntry(key) == null) {
@@ -211,7 +220,7 @@ final class PlanSelector {
       return new SelectedPlan(plan, ResultColumns.of(bound));
     }
     PreparedPlan prepared =
-        PreparedPlan.create(plan, ResultColumns.of(bound), List.of(), NO_GUARDS);
+        PreparedPlan.create(plan, ResultColumns.of(bound), List.of(), PlanGuards.NONE);
     addOutcome(key, prepared);
     return requireNonNull(prepared.instantiate(List.of(), evaluation));
   }
@@ -238,7 +247,7 @@ final class PlanSelector {
           requiresFetchPlan(key.level())
               ? ExecutablePlan.tryFetchSearch(optimizer, environment)
               : Optional.of(ExecutablePlan.search(optimizer, environment));
-      PlanGuards guards = parameters.isEmpty() ? NO_GUARDS : optimizer.createGuards();
+      PlanGuards guards = parameters.isEmpty() ? PlanGuards.NONE : optimizer.createGuards(found.filter(ExecutablePlan::isFetchPlan).isPresent());
       PreparedPlan outcome =
           found
               .map(plan -> PreparedPlan.create(plan, ResultColumns.of(bound), definitions, guards))
@@ -251,7 +260,7 @@ final class PlanSelector {
       // The search needs a hidden value, the clock or the session. A real error recurs later.
       Cancellation.checkCancellation();
 
-      addOutcome(key, PreparedPlan.createRejection(List.of(), NO_GUARDS));
+      addOutcome(key, PreparedPlan.createRejection(List.of(), PlanGuards.NONE));
       return null;
     }
   }
@@ -260,7 +269,7 @@ final class PlanSelector {
     return level == Level.KEY
         || (level == Level.BOUND
             && !environment.forcesParameters()
-            && hidesValue(use -> !use.keys().isEmpty()));
+            && hidesKey());
   }
 
   /** Bounds are estimated by their present values. Keys and operands get general estimates. */

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class PreparedPlan {
   private static final int MAX_GUARD_RESULT_COUNT = 128;
   private static final int GUARD_BYTES = 16 << 10;
+// The template, and its only instance or the templates of its fetches.
+private static final int COPY_COUNT = 2;
 
   private final List<Expression> parameterDefinitions;
   private final PlanGuards guards;
@@ -120,7 +122,7 @@ final class PreparedPlan {
     return (guardedIndexes.length == 0 ? 0 : GUARD_BYTES)
         + (body == null
             ? 0
-            : PlanTemplate.estimateHeapBytes(body.template().getEncoding())
+            : COPY_COUNT * PlanTemplate.estimateHeapBytes(body.template().getEncoding())
                 + QueryFamily.estimateBytes(body.argumentDefinitions()));
   }
 

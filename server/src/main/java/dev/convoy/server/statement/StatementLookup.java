@@ -77,7 +77,7 @@ final class StatementLookup implements PlanSelector.ValuedQuery {
 
   /** What is known about a text. {@code inputs} is null if it has no plan for all sessions. */
   private record Analysis(
-      List<RelationRead> reads, @Nullable SessionInputs inputs, QueryFamily family)
+      List<RelationRead> reads, @Nullable SessionInputs inputs, List<ValueUse> uses, QueryFamily family)
       implements PlanCache.Sized {
     @Override
     public long estimateBytes() {
@@ -144,12 +144,8 @@ final class StatementLookup implements PlanSelector.ValuedQuery {
   }
 
   @Override
-  public PlanNode getTemplate() {
-    List<Expression> substitutes = createParameters();
-    return bindValues(
-            ImmutableLists.concatenate(
-                substitutes, getInputs().createParameters(substitutes.size())))
-        .plan();
+  public List<ValueUse> getUses() {
+    return requireNonNull(analysis).uses();
   }
 
   @Override
@@ -222,15 +218,13 @@ final class StatementLookup implements PlanSelector.ValuedQuery {
       PlanNode bound = bindStatement(createParameters(), functions, reads).plan();
       SessionInputs inputs = functions.findInputs(bound);
       List<Expression> inputParameters = inputs.createParameters(parameters.size());
-      QueryFamily family = createFamily(reads, parameters.size() + inputParameters.size());
-      boolean hasKey =
-          family.getUses(() -> inputs.replaceInputs(bound, inputParameters), catalog).stream()
-              .anyMatch(use -> !use.keys().isEmpty());
-      return new Analysis(List.copyOf(reads), hasKey ? inputs : null, family);
+      List<ValueUse> uses = ValueUseAnalyzer.analyzePlan(inputs.replaceInputs(bound, inputParameters), parameters.size() + inputParameters.size(), catalog);
+      boolean hasKey = uses.stream().anyMatch(use -> !use.keys().isEmpty());
+      return new Analysis(List.copyOf(reads), hasKey ? inputs : null, uses, createFamily(reads, uses.size()));
     } catch (SqlException | EvaluationContext.MissingClockException _) {
       // Binding needs a value or the session. A real error recurs when the caller binds.
       Cancellation.checkCancellation();
-      return new Analysis(List.of(), null, createFamily(List.of(), 0));
+      return new Analysis(List.of(), null, List.of(), createFamily(List.of(), 0));
     }
   }
 

@@ -204,11 +204,20 @@ class PlanCacheTest {
   @Test
   void plansAFrequentKeyByItself() {
     for (int customer = 1000; customer < 1010; customer++) {
-      assertThat(planQuery(BY_CUSTOMER, customer, 500, 999).executable().listFetches()).hasSize(1);
-    }
-    assertThat(cache.getSearchCount()).isEqualTo(2);
+      assertThat(planQuery(BY_CUSTOMER, customer, 500, 999).executable().listFetches()).hasSize(1); }
+assertThat(cache.getSearchCount()).isEqualTo(3);
     assertThat(planQuery(BY_CUSTOMER, FREQUENT_CUSTOMER, 500, 999).found().cost())
         .isGreaterThan(2 * planQuery(BY_CUSTOMER, 2000, 500, 999).found().cost());
+  }
+
+  @Test
+  void passesAHiddenKeyOfANarrowerTypeToASubquery() {
+    String sql =
+        "SELECT (SELECT max(p.cost) FROM events p WHERE p.customer = e.customer AND p.day >= 600 AND p.cost < e.id) FROM events e WHERE id = %d::smallint";
+    for (int id = 1000; id < 1005; id++) {
+      assertThat(printPlan(planQuery(sql, id))).contains("cost < " + id);
+    }
+    assertThat(cache.getSearchCount()).isEqualTo(3);
   }
 
   @Test
@@ -270,7 +279,7 @@ class PlanCacheTest {
   }
 
   private Object createKey(BoundQuery query) {
-    return new BoundQueryLookup(query, EvaluationContext.DEFAULT).tryCreateKey(createEnvironment());
+    return new BoundQueryLookup(query, catalog, EvaluationContext.DEFAULT).tryCreateKey(createEnvironment());
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

@@ -1,5 +1,8 @@
 package dev.convoy.types.function;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
@@ -25,6 +28,10 @@ final class FunctionTable {
   interface Template {
     @Nullable Overload instantiate(List<SqlType> types);
   }
+
+  private record CallKey(String name, List<SqlType> types) {}
+
+  private static final int MAX_CHOSEN_OVERLOAD_COUNT = 1024;
 
   /** Functions of PostgreSQL that are refused as unsupported, instead of reported as unknown. */
   private static final Set<String> UNSUPPORTED_NAMES =
@@ -65,6 +72,8 @@ final class FunctionTable {
 
   private final Map<String, List<Overload>> overloads = new HashMap<>();
   private final Map<String, List<Template>> templates = new HashMap<>();
+  // Each execution compiles its calls again, and the choice is most of that work.
+  private final Cache<CallKey, Overload> chosenOverloads = CacheBuilder.newBuilder().maximumSize(MAX_CHOSEN_OVERLOAD_COUNT).build();
 
   /** Adds an overload under each of the space-separated {@code names}. */
   Overload define(
@@ -111,7 +120,13 @@ final class FunctionTable {
     if (!containsFunction(name) && UNSUPPORTED_NAMES.contains(name)) {
       throw SqlException.createUnsupported("function " + name);
     }
-    return chooseOverload(name, overloads.getOrDefault(name, List.of()), types);
+    CallKey key = new CallKey(name, types);
+    Overload chosen = chosenOverloads.getIfPresent(key);
+    if (chosen == null) {
+      chosen = chooseOverload(name, overloads.getOrDefault(name, List.of()), types);
+      chosenOverloads.put(new CallKey(name, List.copyOf(types)), chosen);
+    }
+    return chosen;
   }
 
   /**
