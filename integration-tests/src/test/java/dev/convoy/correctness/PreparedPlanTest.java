@@ -1,21 +1,22 @@
 package dev.convoy.correctness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import java.time.LocalDate;
-import java.sql.PreparedStatement;
-import java.sql.SQLException;
-import java.util.Set;
-import dev.convoy.testing.SqlClient;
 import org.junit.jupiter.api.Test;
-import dev.convoy.testing.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /**
  * Runs plans with hidden values beside the features that they can interact with. Each shard has one
@@ -88,14 +89,16 @@ class PreparedPlanTest {
   @Test
   void failingOrNullArgumentBehavesAsWithoutReuse() throws SQLException {
     String quotient = "SELECT total * (100 / ?) FROM orders WHERE id = nullif(?, 7)";
-    String guarded = "SELECT CASE WHEN total > 50 THEN total + 100 / ? ELSE 0 END FROM orders WHERE id = ?";
+    String guarded =
+        "SELECT CASE WHEN total > 50 THEN total + 100 / ? ELSE 0 END FROM orders WHERE id = ?";
     for (int id = 1; id < 7; id++) {
       assertThat(queryPrepared(client, quotient, 50, id)).containsExactly(Integer.toString(2 * id));
       assertThat(queryPrepared(client, guarded, 50, id)).containsExactly("0");
     }
     assertThat(queryPrepared(client, quotient, 50, 7)).isEmpty();
     assertThat(queryPrepared(client, guarded, 0, 8)).containsExactly("0");
-    assertThatThrownBy(() -> queryPrepared(client, guarded, 0, 80)).hasMessageContaining("division by zero");
+    assertThatThrownBy(() -> queryPrepared(client, guarded, 0, 80))
+        .hasMessageContaining("division by zero");
     checkQueries(client);
     assertThatThrownBy(() -> queryPrepared(client, BY_ACCOUNT, 1, "2020-13-01", "2020-13-01"))
         .hasMessageContaining("2020-13-01");
@@ -135,7 +138,8 @@ class PreparedPlanTest {
     }
     for (int offset = 0; offset < 3; offset++) {
       for (int day = 0; day < 8; day++) {
-        assertThat(client.queryValue("FETCH day_" + day)).isEqualTo(Integer.toString(1000 * day + offset));
+        assertThat(client.queryValue("FETCH day_" + day))
+            .isEqualTo(Integer.toString(1000 * day + offset));
       }
     }
   }
@@ -145,7 +149,8 @@ class PreparedPlanTest {
     checkQueries(client);
     client.execute("BEGIN; SAVEPOINT unchanged; DELETE FROM orders WHERE account = 5");
     assertThat(queryAccount(client, 5, 20)).containsExactly("0|null");
-    client.execute("ROLLBACK TO unchanged; DROP INDEX recent_orders; ALTER TABLE orders DROP COLUMN total");
+    client.execute(
+        "ROLLBACK TO unchanged; DROP INDEX recent_orders; ALTER TABLE orders DROP COLUMN total");
     assertThatThrownBy(() -> queryAccount(client, 5, 20)).hasMessageContaining("total");
     client.execute("ROLLBACK TO unchanged");
     checkQueries(client);
@@ -200,7 +205,8 @@ class PreparedPlanTest {
       assertThat(client.queryValue(BY_DAY.formatted(FIRST_DAY.plusDays(account))))
           .isEqualTo("1|" + 1001 * account);
       client.execute("SET ROLE auditor");
-      assertThatThrownBy(() -> queryAccount(client, 1, 20)).hasMessageContaining("permission denied");
+      assertThatThrownBy(() -> queryAccount(client, 1, 20))
+          .hasMessageContaining("permission denied");
       client.assertFails("42501", BY_DAY.formatted(FIRST_DAY));
     }
   }
@@ -224,7 +230,8 @@ class PreparedPlanTest {
   @Test
   void findsTheKeysAfterResharding() throws SQLException {
     checkQueries(client);
-    TestCluster.runConvoy("admin", "reshard", "--shards=7", "--hosts", "127.0.0.1:" + cluster.getSqlPort(1))
+    TestCluster.runConvoy(
+            "admin", "reshard", "--shards=7", "--hosts", "127.0.0.1:" + cluster.getSqlPort(1))
         .getCheckedOutput();
     checkQueries(client);
   }
@@ -244,22 +251,26 @@ class PreparedPlanTest {
     }
   }
 
-  private static void checkAccount(SqlClient session, int account, int lastDay) throws SQLException {
+  private static void checkAccount(SqlClient session, int account, int lastDay)
+      throws SQLException {
     assertThat(queryAccount(session, account, lastDay))
         .as("account %d until day %d", account, lastDay)
         .containsExactly("3|" + 3 * (1000 * (lastDay - 1) + account));
   }
 
   private static void checkDay(SqlClient session, int day) throws SQLException {
-    assertThat(session.queryValue(BY_DAY.formatted(FIRST_DAY.plusDays(day)))).isEqualTo("1000|" + 1000 * day);
+    assertThat(session.queryValue(BY_DAY.formatted(FIRST_DAY.plusDays(day))))
+        .isEqualTo("1000|" + 1000 * day);
   }
 
-  private static List<String> queryAccount(SqlClient session, int account, int lastDay) throws SQLException {
+  private static List<String> queryAccount(SqlClient session, int account, int lastDay)
+      throws SQLException {
     String day = FIRST_DAY.plusDays(lastDay).toString();
     return queryPrepared(session, BY_ACCOUNT, (long) account, day, day);
   }
 
-  private static List<String> queryPrepared(SqlClient session, String sql, Object... values) throws SQLException {
+  private static List<String> queryPrepared(SqlClient session, String sql, Object... values)
+      throws SQLException {
     try (PreparedStatement statement = session.connection().prepareStatement(sql)) {
       for (int index = 0; index < values.length; index++) {
         statement.setObject(index + 1, values[index]);

@@ -157,9 +157,10 @@ final class RandomQueryTest {
             seed / 4 % 4 == 0,
             random.nextInt(3) == 0 ? 0 : seed + 1);
     // With verified plans, the optimizer sees parameters in place of most constants.
-boolean isVerified = random.nextInt(Integer.getInteger("random.queriesPerVerifiedPlan", 8)) == 0;
-String setVariant = variant.toSql() + "SET convoy.verify_plans = " + isVerified + ";";
-new SqlClient(convoy).execute(setVariant);
+    boolean isVerified =
+        random.nextInt(Integer.getInteger("random.queriesPerVerifiedPlan", 8)) == 0;
+    String setVariant = variant.toSql() + "SET convoy.verify_plans = " + isVerified + ";";
+    new SqlClient(convoy).execute(setVariant);
     QueryOutcome actual = execute(convoy, query);
     if (actual.isEquivalent(expected)) {
       return;

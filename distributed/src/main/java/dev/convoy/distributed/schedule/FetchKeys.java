@@ -1,7 +1,5 @@
 package dev.convoy.distributed.schedule;
 
-import dev.convoy.types.SqlType;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.SpreadKeyHashes;
@@ -16,6 +14,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.types.vector.ShardFunction;
@@ -109,16 +108,18 @@ public final class FetchKeys {
       values.put(shardKey, keys);
     }
     List<KeyValues.ColumnValues> columns = new ArrayList<>(values.size());
-values.forEach((column, constants) -> {
-  SqlType type = constants.iterator().next().type();
-  // Only the constants of the scan's own filter can differ in type, and that filter remains.
-  if (constants.stream().allMatch(constant -> constant.type().equals(type))) {
-    List<@Nullable Object> boxed = new ArrayList<>(constants.size());
-    constants.forEach(constant -> boxed.add(constant.value()));
-    columns.add(new KeyValues.ColumnValues(scan.columns().indexOf(column), type, boxed));
-  }
-});
-return new KeyValues(columns);
+    values.forEach(
+        (column, constants) -> {
+          SqlType type = constants.iterator().next().type();
+          // Only the constants of the scan's own filter can differ in type, and that filter
+          // remains.
+          if (constants.stream().allMatch(constant -> constant.type().equals(type))) {
+            List<@Nullable Object> boxed = new ArrayList<>(constants.size());
+            constants.forEach(constant -> boxed.add(constant.value()));
+            columns.add(new KeyValues.ColumnValues(scan.columns().indexOf(column), type, boxed));
+          }
+        });
+    return new KeyValues(columns);
   }
 
   static Scan findScan(PlanNode node) {

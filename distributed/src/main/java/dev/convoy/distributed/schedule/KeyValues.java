@@ -1,7 +1,5 @@
 package dev.convoy.distributed.schedule;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -14,8 +12,7 @@ import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The values to which one execution of a fetch restricts columns of its scan. */
 public record KeyValues(List<ColumnValues> columns) {
@@ -27,10 +24,10 @@ public record KeyValues(List<ColumnValues> columns) {
     if (input instanceof Scan scan) {
       List<Expression> conjuncts = new ArrayList<>();
       for (ColumnValues column : columns) {
-  List<Constant> constants = new ArrayList<>(column.values().size());
-  column.values().forEach(value -> constants.add(new Constant(column.type(), value)));
-  conjuncts.add(new InList(scan.columns().get(column.columnIndex()), constants));
-}
+        List<Constant> constants = new ArrayList<>(column.values().size());
+        column.values().forEach(value -> constants.add(new Constant(column.type(), value)));
+        conjuncts.add(new InList(scan.columns().get(column.columnIndex()), constants));
+      }
       conjuncts.add(scan.filter());
       return new Scan(
           scan.table(),
@@ -44,8 +41,7 @@ public record KeyValues(List<ColumnValues> columns) {
     // With one key, a limit returns the same rows, and lets the scan skip those beyond the best so
     // far.
     return input instanceof TopNPerKey top
-            && top.keys().stream()
-                .allMatch(key -> hasSingleValue(FetchKeys.findScan(input), key))
+            && top.keys().stream().allMatch(key -> hasSingleValue(FetchKeys.findScan(input), key))
         ? new Limit(
             restricted,
             top.order(),
@@ -56,6 +52,10 @@ public record KeyValues(List<ColumnValues> columns) {
   }
 
   private boolean hasSingleValue(Scan scan, Column key) {
-    return columns.stream().anyMatch(column -> scan.columns().get(column.columnIndex()).equals(key) && column.values().size() == 1);
+    return columns.stream()
+        .anyMatch(
+            column ->
+                scan.columns().get(column.columnIndex()).equals(key)
+                    && column.values().size() == 1);
   }
 }

@@ -107,7 +107,8 @@ public final class Optimizer {
 
   /** Returns the guards for the plans found so far. */
   public PlanGuards createGuards(boolean isFetchPlan) {
-    return PlanGuards.create(plan, isFetchPlan, indexes.getAssumptions(), parameterValues, catalog, context);
+    return PlanGuards.create(
+        plan, isFetchPlan, indexes.getAssumptions(), parameterValues, catalog, context);
   }
 
   /** Returns the cheapest plan under the statistics and the corrections so far. */

@@ -31,7 +31,8 @@ import java.util.stream.Stream;
  * in its search, or the plan could be wrong. Each filter with sampled parameters must select about
  * as many rows, or the plan could be slow.
  */
-public record PlanGuards(List<IndexAssumption> indexes, List<RowCountGuard> rowCounts, double maxRowCountRatio) {
+public record PlanGuards(
+    List<IndexAssumption> indexes, List<RowCountGuard> rowCounts, double maxRowCountRatio) {
   public static final PlanGuards NONE = new PlanGuards(List.of(), List.of(), 1);
 
   private static final double MAX_ROW_COUNT_RATIO = 2;
@@ -42,13 +43,16 @@ public record PlanGuards(List<IndexAssumption> indexes, List<RowCountGuard> rowC
 
   /** The search has estimated that {@code conjuncts} select {@code rowCount} rows of a table. */
   public record RowCountGuard(Scan scan, List<Expression> conjuncts, double rowCount) {
-    private boolean holdsFor(double maxRatio, List<Constant> values, Catalog catalog, EvaluationContext context) {
+    private boolean holdsFor(
+        double maxRatio, List<Constant> values, Catalog catalog, EvaluationContext context) {
       double actual = estimateRowCount(scan, conjuncts, values, catalog, context);
       return Math.max(actual, rowCount) <= maxRatio * Math.min(actual, rowCount);
     }
   }
 
-  static PlanGuards create(PlanNode logicalPlan, boolean isFetchPlan,
+  static PlanGuards create(
+      PlanNode logicalPlan,
+      boolean isFetchPlan,
       List<IndexAssumption> indexes,
       List<Constant> values,
       Catalog catalog,
@@ -61,7 +65,10 @@ public record PlanGuards(List<IndexAssumption> indexes, List<RowCountGuard> rowC
                 scan, conjuncts, estimateRowCount(scan, conjuncts, values, catalog, context)),
         Sets.newIdentityHashSet(),
         guards);
-    return new PlanGuards(indexes, List.copyOf(guards.values()), isFetchPlan ? MAX_FETCH_ROW_COUNT_RATIO : MAX_ROW_COUNT_RATIO);
+    return new PlanGuards(
+        indexes,
+        List.copyOf(guards.values()),
+        isFetchPlan ? MAX_FETCH_ROW_COUNT_RATIO : MAX_ROW_COUNT_RATIO);
   }
 
   /** Returns the indexes of the parameters on which {@link #holdFor} depends. */
@@ -78,7 +85,8 @@ public record PlanGuards(List<IndexAssumption> indexes, List<RowCountGuard> rowC
   /** {@code catalog} must have the statistics of the search. */
   public boolean holdFor(List<Constant> values, Catalog catalog, EvaluationContext context) {
     return indexes.stream().allMatch(index -> index.holdsFor(values, context))
-        && rowCounts.stream().allMatch(guard -> guard.holdsFor(maxRowCountRatio, values, catalog, context));
+        && rowCounts.stream()
+            .allMatch(guard -> guard.holdsFor(maxRowCountRatio, values, catalog, context));
   }
 
   private static void collectGuards(

@@ -1,7 +1,5 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.types.TypeKind;
-
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -16,6 +14,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

@@ -31,7 +31,7 @@ public record NodeMetrics(NodeServices node, TrafficCounters traffic, WarmUp war
     values.put("convoy_warm_up_remaining_rounds", warmUp.getRemainingRoundCount());
     values.put("convoy_query_attempts_total", node.coordinator().getStartedAttemptCount());
     values.put("convoy_plan_searches_total", node.planCache().getSearchCount());
-values.put("convoy_sessions", node.sessions().getSessionCount());
+    values.put("convoy_sessions", node.sessions().getSessionCount());
     values.put("convoy_round_trips_total", traffic.roundTrips().sum());
     values.put("convoy_frames_total", traffic.frames().sum());
     values.put("convoy_network_bytes_total", traffic.bytes().sum());

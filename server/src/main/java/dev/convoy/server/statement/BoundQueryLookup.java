@@ -35,12 +35,12 @@ final class BoundQueryLookup implements PlanSelector.ValuedQuery {
   private static final int MAX_RECORD_COUNT = 20_000;
 
   private final BoundQuery query;
-private final Catalog catalog;
+  private final Catalog catalog;
   private final EvaluationContext evaluation;
   private final ValueHider hider = new ValueHider();
   private final Set<Long> tableIds = new TreeSet<>();
   private @Nullable QueryFamily family;
-private int recordCount;
+  private int recordCount;
   private boolean isCacheable = true;
 
   record FamilyKey(PlanEnvironment environment, ByteBuffer template)
@@ -57,7 +57,7 @@ private int recordCount;
   }
 
   BoundQueryLookup(BoundQuery query, Catalog catalog, EvaluationContext evaluation) {
-this.catalog = catalog;
+    this.catalog = catalog;
     this.query = query;
     this.evaluation = evaluation;
   }
@@ -85,8 +85,9 @@ this.catalog = catalog;
     if (family == null || !family.isValidFor(catalog, lookup::listIndexes)) {
       List<Constant> values = lookup.getValues();
       family = new QueryFamily(lookup.listIndexes(catalog), values.size(), values);
-      cache.putEntry(key, family); }
-lookup.family = family;
+      cache.putEntry(key, family);
+    }
+    lookup.family = family;
     return requireNonNull(
             new PlanSelector(cache, family, lookup, catalog, environment, evaluation)
                 .selectPlan(

@@ -35,10 +35,10 @@ record ExecutablePlan(
   }
 
   boolean isFetchPlan() {
-return !executable.listFetches().isEmpty();
-}
+    return !executable.listFetches().isEmpty();
+  }
 
-/** {@code root} must have the shape of the present one. */
+  /** {@code root} must have the shape of the present one. */
   ExecutablePlan withRoot(PlanNode root, @Nullable PlanInstance newInstance) {
     PhysicalPlan plan =
         new PhysicalPlan(

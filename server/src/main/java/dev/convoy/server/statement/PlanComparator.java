@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether hiding values has made a plan worse. */
 final class PlanComparator {
   private static final double MAX_COST_RATIO = 1.1;
-// Less than the search for a fetch plan takes.
-private static final double SEARCH_COST_MILLIS = 0.5;
+  // Less than the search for a fetch plan takes.
+  private static final double SEARCH_COST_MILLIS = 0.5;
 
   /** A conjunct of a scan. {@code operator} is null unless it compares a column with a constant. */
   private record Restriction(Set<Integer> ordinals, @Nullable ComparisonOperator operator) {}

@@ -1,10 +1,8 @@
 package dev.convoy.server.statement;
 
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.planner.Optimizer;
@@ -28,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +35,12 @@ import org.jspecify.annotations.Nullable;
  * hidden values that pass its {@link PlanGuards}. Only values that have varied are hidden.
  *
  * <p>Each {@link Level} also hides the values of the lower ones. Keys are hidden only in a fetch
- * plan, which finds their shards when it runs, and is about as cheap as a plan that knows them. Operands and bounds are hidden from their second
- * miss on, if that gives a plan as good as that of the next lower level.
+ * plan, which finds their shards when it runs, and is about as cheap as a plan that knows them.
+ * Operands and bounds are hidden from their second miss on, if that gives a plan as good as that of
+ * the next lower level.
  */
 final class PlanSelector {
   private static final int MAX_VARIANT_COUNT = 6;
-  
 
   private final PlanCache cache;
   private final QueryFamily family;
@@ -58,7 +57,7 @@ final class PlanSelector {
     List<Constant> getValues();
 
     /** Returns the use of each value. */
-List<ValueUse> getUses();
+    List<ValueUse> getUses();
 
     /** Returns the query with {@code substitutes}, constants and parameters, for its values. */
     BoundQuery bindValues(List<Expression> substitutes);
@@ -160,10 +159,10 @@ List<ValueUse> getUses();
   }
 
   private boolean hidesKey() {
-return hidesValue(use -> !use.keys().isEmpty());
-}
+    return hidesValue(use -> !use.keys().isEmpty());
+  }
 
-private boolean hidesValue(Predicate<ValueUse> predicate) {
+  private boolean hidesValue(Predicate<ValueUse> predicate) {
     return hideableIndexes.stream().anyMatch(index -> predicate.test(uses.get(index)));
   }
 
@@ -192,11 +191,18 @@ private boolean hidesValue(Predicate<ValueUse> predicate) {
     if (key.level() == Level.NONE) {
       return searchSpecificPlan(key);
     }
-    if (key.level() == Level.KEY || (key.level() == Level.BOUND && environment.forcesParameters())) {
-      Supplier<Optional<SelectedPlan>> lower = Suppliers.memoize(() -> Optional.ofNullable(createPlan(lowerKeys)));
+    if (key.level() == Level.KEY
+        || (key.level() == Level.BOUND && environment.forcesParameters())) {
+      Supplier<Optional<SelectedPlan>> lower =
+          Suppliers.memoize(() -> Optional.ofNullable(createPlan(lowerKeys)));
       SelectedPlan plan =
-          searchPlan(key, generic -> key.level() == Level.BOUND || !hidesKey()
-              || lower.get().stream().allMatch(known -> PlanComparator.isCheapEnough(generic, known.plan())));
+          searchPlan(
+              key,
+              generic ->
+                  key.level() == Level.BOUND
+                      || !hidesKey()
+                      || lower.get().stream()
+                          .allMatch(known -> PlanComparator.isCheapEnough(generic, known.plan())));
       return plan != null ? plan : lower.get().orElse(null);
     }
     SelectedPlan reference = createPlan(lowerKeys);
@@ -247,7 +253,10 @@ private boolean hidesValue(Predicate<ValueUse> predicate) {
           requiresFetchPlan(key.level())
               ? ExecutablePlan.tryFetchSearch(optimizer, environment)
               : Optional.of(ExecutablePlan.search(optimizer, environment));
-      PlanGuards guards = parameters.isEmpty() ? PlanGuards.NONE : optimizer.createGuards(found.filter(ExecutablePlan::isFetchPlan).isPresent());
+      PlanGuards guards =
+          parameters.isEmpty()
+              ? PlanGuards.NONE
+              : optimizer.createGuards(found.filter(ExecutablePlan::isFetchPlan).isPresent());
       PreparedPlan outcome =
           found
               .map(plan -> PreparedPlan.create(plan, ResultColumns.of(bound), definitions, guards))
@@ -267,9 +276,7 @@ private boolean hidesValue(Predicate<ValueUse> predicate) {
 
   private boolean requiresFetchPlan(Level level) {
     return level == Level.KEY
-        || (level == Level.BOUND
-            && !environment.forcesParameters()
-            && hidesKey());
+        || (level == Level.BOUND && !environment.forcesParameters() && hidesKey());
   }
 
   /** Bounds are estimated by their present values. Keys and operands get general estimates. */

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class PreparedPlan {
   private static final int MAX_GUARD_RESULT_COUNT = 128;
   private static final int GUARD_BYTES = 16 << 10;
-// The template, and its only instance or the templates of its fetches.
-private static final int COPY_COUNT = 2;
+  // The template, and its only instance or the templates of its fetches.
+  private static final int COPY_COUNT = 2;
 
   private final List<Expression> parameterDefinitions;
   private final PlanGuards guards;

@@ -77,7 +77,10 @@ final class StatementLookup implements PlanSelector.ValuedQuery {
 
   /** What is known about a text. {@code inputs} is null if it has no plan for all sessions. */
   private record Analysis(
-      List<RelationRead> reads, @Nullable SessionInputs inputs, List<ValueUse> uses, QueryFamily family)
+      List<RelationRead> reads,
+      @Nullable SessionInputs inputs,
+      List<ValueUse> uses,
+      QueryFamily family)
       implements PlanCache.Sized {
     @Override
     public long estimateBytes() {
@@ -218,9 +221,14 @@ final class StatementLookup implements PlanSelector.ValuedQuery {
       PlanNode bound = bindStatement(createParameters(), functions, reads).plan();
       SessionInputs inputs = functions.findInputs(bound);
       List<Expression> inputParameters = inputs.createParameters(parameters.size());
-      List<ValueUse> uses = ValueUseAnalyzer.analyzePlan(inputs.replaceInputs(bound, inputParameters), parameters.size() + inputParameters.size(), catalog);
+      List<ValueUse> uses =
+          ValueUseAnalyzer.analyzePlan(
+              inputs.replaceInputs(bound, inputParameters),
+              parameters.size() + inputParameters.size(),
+              catalog);
       boolean hasKey = uses.stream().anyMatch(use -> !use.keys().isEmpty());
-      return new Analysis(List.copyOf(reads), hasKey ? inputs : null, uses, createFamily(reads, uses.size()));
+      return new Analysis(
+          List.copyOf(reads), hasKey ? inputs : null, uses, createFamily(reads, uses.size()));
     } catch (SqlException | EvaluationContext.MissingClockException _) {
       // Binding needs a value or the session. A real error recurs when the caller binds.
       Cancellation.checkCancellation();

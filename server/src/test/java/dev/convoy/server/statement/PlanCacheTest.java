@@ -204,8 +204,9 @@ class PlanCacheTest {
   @Test
   void plansAFrequentKeyByItself() {
     for (int customer = 1000; customer < 1010; customer++) {
-      assertThat(planQuery(BY_CUSTOMER, customer, 500, 999).executable().listFetches()).hasSize(1); }
-assertThat(cache.getSearchCount()).isEqualTo(3);
+      assertThat(planQuery(BY_CUSTOMER, customer, 500, 999).executable().listFetches()).hasSize(1);
+    }
+    assertThat(cache.getSearchCount()).isEqualTo(3);
     assertThat(planQuery(BY_CUSTOMER, FREQUENT_CUSTOMER, 500, 999).found().cost())
         .isGreaterThan(2 * planQuery(BY_CUSTOMER, 2000, 500, 999).found().cost());
   }
@@ -279,7 +280,8 @@ assertThat(cache.getSearchCount()).isEqualTo(3);
   }
 
   private Object createKey(BoundQuery query) {
-    return new BoundQueryLookup(query, catalog, EvaluationContext.DEFAULT).tryCreateKey(createEnvironment());
+    return new BoundQueryLookup(query, catalog, EvaluationContext.DEFAULT)
+        .tryCreateKey(createEnvironment());
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

@@ -2,7 +2,6 @@ package dev.convoy.types.function;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-
 import dev.convoy.types.ErrorDetail;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
@@ -73,7 +72,8 @@ final class FunctionTable {
   private final Map<String, List<Overload>> overloads = new HashMap<>();
   private final Map<String, List<Template>> templates = new HashMap<>();
   // Each execution compiles its calls again, and the choice is most of that work.
-  private final Cache<CallKey, Overload> chosenOverloads = CacheBuilder.newBuilder().maximumSize(MAX_CHOSEN_OVERLOAD_COUNT).build();
+  private final Cache<CallKey, Overload> chosenOverloads =
+      CacheBuilder.newBuilder().maximumSize(MAX_CHOSEN_OVERLOAD_COUNT).build();
 
   /** Adds an overload under each of the space-separated {@code names}. */
   Overload define(
