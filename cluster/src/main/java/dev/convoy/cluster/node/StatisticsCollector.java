@@ -88,7 +88,7 @@ final class StatisticsCollector {
             table,
             shardCount,
             shardIndex ->
-                summarizeTable(snapshot, snapshot.shardMap().getGroupId(shardIndex), table));
+                summarizeTable(snapshot, snapshot.shardMap().getGroupId(shardIndex), table, SummaryScope.WHOLE_TABLE));
     for (IndexDescriptor index :
         snapshot.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
       List<@Nullable Object> keys =
@@ -129,7 +129,7 @@ final class StatisticsCollector {
             table,
             shardCount,
             shardIndex ->
-                shards.summarizeTable(
+                summarizeTable(snapshot,
                     snapshot.shardMap().getGroupId(shardIndex),
                     table,
                     SummaryScope.selectNewRows(firstSegmentIds.get(shardIndex), shardCount)));
@@ -202,15 +202,15 @@ final class StatisticsCollector {
     }
   }
 
-  /** A shard summarizes only resolved rows, so it first gets the outcomes that it may lack. */
+  /** A shard omits the pending segments of an altered table, so it first gets the outcomes that it may lack. */
   private CompletableFuture<TableSummary> summarizeTable(
-      MetadataSnapshot snapshot, int groupId, TableDescriptor table) {
+      MetadataSnapshot snapshot, int groupId, TableDescriptor table, SummaryScope scope) {
     Resolution resolution = snapshot.getResolution(groupId);
     CompletableFuture<?> resolved =
         resolution.outcomes().isEmpty()
             ? CompletableFuture.allOf()
             : shards.append(groupId, new ShardEntry(resolution, List.of(), List.of()));
     return resolved.thenCompose(
-        _ -> shards.summarizeTable(groupId, table, SummaryScope.WHOLE_TABLE));
+        _ -> shards.summarizeTable(groupId, table, scope));
   }
 }
