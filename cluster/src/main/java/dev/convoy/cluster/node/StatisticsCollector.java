@@ -88,7 +88,11 @@ final class StatisticsCollector {
             table,
             shardCount,
             shardIndex ->
-                summarizeTable(snapshot, snapshot.shardMap().getGroupId(shardIndex), table, SummaryScope.WHOLE_TABLE));
+                summarizeTable(
+                    snapshot,
+                    snapshot.shardMap().getGroupId(shardIndex),
+                    table,
+                    SummaryScope.WHOLE_TABLE));
     for (IndexDescriptor index :
         snapshot.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
       List<@Nullable Object> keys =
@@ -129,7 +133,8 @@ final class StatisticsCollector {
             table,
             shardCount,
             shardIndex ->
-                summarizeTable(snapshot,
+                summarizeTable(
+                    snapshot,
                     snapshot.shardMap().getGroupId(shardIndex),
                     table,
                     SummaryScope.selectNewRows(firstSegmentIds.get(shardIndex), shardCount)));
@@ -202,7 +207,10 @@ final class StatisticsCollector {
     }
   }
 
-  /** A shard omits the pending segments of an altered table, so it first gets the outcomes that it may lack. */
+  /**
+   * A shard omits the pending segments of an altered table, so it first gets the outcomes that it
+   * may lack.
+   */
   private CompletableFuture<TableSummary> summarizeTable(
       MetadataSnapshot snapshot, int groupId, TableDescriptor table, SummaryScope scope) {
     Resolution resolution = snapshot.getResolution(groupId);
@@ -210,7 +218,6 @@ final class StatisticsCollector {
         resolution.outcomes().isEmpty()
             ? CompletableFuture.allOf()
             : shards.append(groupId, new ShardEntry(resolution, List.of(), List.of()));
-    return resolved.thenCompose(
-        _ -> shards.summarizeTable(groupId, table, scope));
+    return resolved.thenCompose(_ -> shards.summarizeTable(groupId, table, scope));
   }
 }
