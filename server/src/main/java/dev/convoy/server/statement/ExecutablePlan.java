@@ -34,6 +34,10 @@ record ExecutablePlan(
         found, optimizer.addLimits(found, environment.replanRowCount()), null);
   }
 
+  boolean isFetchPlan() {
+    return !executable.listFetches().isEmpty();
+  }
+
   /** {@code root} must have the shape of the present one. */
   ExecutablePlan withRoot(PlanNode root, @Nullable PlanInstance newInstance) {
     PhysicalPlan plan =

@@ -2,6 +2,7 @@ package dev.convoy.server.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.planner.Optimizer;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +35,12 @@ import org.jspecify.annotations.Nullable;
  * hidden values that pass its {@link PlanGuards}. Only values that have varied are hidden.
  *
  * <p>Each {@link Level} also hides the values of the lower ones. Keys are hidden only in a fetch
- * plan, which finds their shards when it runs. Operands and bounds are hidden from their second
- * miss on, if that gives a plan as good as that of the next lower level.
+ * plan, which finds their shards when it runs, and is about as cheap as a plan that knows them.
+ * Operands and bounds are hidden from their second miss on, if that gives a plan as good as that of
+ * the next lower level.
  */
 final class PlanSelector {
   private static final int MAX_VARIANT_COUNT = 6;
-  private static final PlanGuards NO_GUARDS = new PlanGuards(List.of(), List.of());
 
   private final PlanCache cache;
   private final QueryFamily family;
@@ -54,8 +56,8 @@ final class PlanSelector {
   interface ValuedQuery {
     List<Constant> getValues();
 
-    /** Returns the bound plan with a parameter in place of each value. */
-    PlanNode getTemplate();
+    /** Returns the use of each value. */
+    List<ValueUse> getUses();
 
     /** Returns the query with {@code substitutes}, constants and parameters, for its values. */
     BoundQuery bindValues(List<Expression> substitutes);
@@ -140,7 +142,7 @@ final class PlanSelector {
   private void findHideableValues() {
     for (int index = 0; index < values.size(); index++) {
       if (family.recordValue(index, values.get(index)) || environment.forcesParameters()) {
-        uses = family.getUses(query::getTemplate, catalog);
+        uses = query.getUses();
         hideableIndexes.set(index, uses.get(index).canHide(values.get(index), values, evaluation));
       }
     }
@@ -154,6 +156,10 @@ final class PlanSelector {
       case OPERAND -> hidesValue(use -> use.level() == level);
       case OTHER -> false;
     };
+  }
+
+  private boolean hidesKey() {
+    return hidesValue(use -> !use.keys().isEmpty());
   }
 
   private boolean hidesValue(Predicate<ValueUse> predicate) {
@@ -187,8 +193,17 @@ final class PlanSelector {
     }
     if (key.level() == Level.KEY
         || (key.level() == Level.BOUND && environment.forcesParameters())) {
-      SelectedPlan plan = searchPlan(key, _ -> true);
-      return plan != null ? plan : createPlan(lowerKeys);
+      Supplier<Optional<SelectedPlan>> lower =
+          Suppliers.memoize(() -> Optional.ofNullable(createPlan(lowerKeys)));
+      SelectedPlan plan =
+          searchPlan(
+              key,
+              generic ->
+                  key.level() == Level.BOUND
+                      || !hidesKey()
+                      || lower.get().stream()
+                          .allMatch(known -> PlanComparator.isCheapEnough(generic, known.plan())));
+      return plan != null ? plan : lower.get().orElse(null);
     }
     SelectedPlan reference = createPlan(lowerKeys);
     if (reference != null && cache.findEntry(key) == null) {
@@ -211,7 +226,7 @@ final class PlanSelector {
       return new SelectedPlan(plan, ResultColumns.of(bound));
     }
     PreparedPlan prepared =
-        PreparedPlan.create(plan, ResultColumns.of(bound), List.of(), NO_GUARDS);
+        PreparedPlan.create(plan, ResultColumns.of(bound), List.of(), PlanGuards.NONE);
     addOutcome(key, prepared);
     return requireNonNull(prepared.instantiate(List.of(), evaluation));
   }
@@ -238,7 +253,10 @@ final class PlanSelector {
           requiresFetchPlan(key.level())
               ? ExecutablePlan.tryFetchSearch(optimizer, environment)
               : Optional.of(ExecutablePlan.search(optimizer, environment));
-      PlanGuards guards = parameters.isEmpty() ? NO_GUARDS : optimizer.createGuards();
+      PlanGuards guards =
+          parameters.isEmpty()
+              ? PlanGuards.NONE
+              : optimizer.createGuards(found.filter(ExecutablePlan::isFetchPlan).isPresent());
       PreparedPlan outcome =
           found
               .map(plan -> PreparedPlan.create(plan, ResultColumns.of(bound), definitions, guards))
@@ -251,16 +269,14 @@ final class PlanSelector {
       // The search needs a hidden value, the clock or the session. A real error recurs later.
       Cancellation.checkCancellation();
 
-      addOutcome(key, PreparedPlan.createRejection(List.of(), NO_GUARDS));
+      addOutcome(key, PreparedPlan.createRejection(List.of(), PlanGuards.NONE));
       return null;
     }
   }
 
   private boolean requiresFetchPlan(Level level) {
     return level == Level.KEY
-        || (level == Level.BOUND
-            && !environment.forcesParameters()
-            && hidesValue(use -> !use.keys().isEmpty()));
+        || (level == Level.BOUND && !environment.forcesParameters() && hidesKey());
   }
 
   /** Bounds are estimated by their present values. Keys and operands get general estimates. */
