@@ -7,12 +7,14 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -157,6 +159,50 @@ final class DeferredUpsertTest {
     client.execute("COMMIT");
 
     assertThat(other.queryValue("SELECT count(*), min(status) FROM parcels")).isEqualTo("9|old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsTheWaitOfAnImplicitCommit(boolean usesTimeout) throws Exception {
+    other.execute("BEGIN; UPDATE parcels SET weight = 7 WHERE id = 5");
+    client.execute("SET statement_timeout = " + (usesTimeout ? 700 : 0));
+    try (PreparedStatement upsert =
+        client
+            .connection()
+            .prepareStatement(
+                "INSERT INTO parcels VALUES (?, 'new') ON CONFLICT (id) DO UPDATE SET status = excluded.status")) {
+      for (int id = 1; id <= 8; id++) {
+        upsert.setInt(1, id);
+        upsert.addBatch();
+      }
+      FutureTask<int[]> batch = new FutureTask<>(upsert::executeBatch);
+      Thread.startVirtualThread(batch);
+      String cancel =
+          "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE state = 'active' AND wait_event_type = 'Lock' AND pid = "
+              + client.getProcessId();
+      while (!usesTimeout && observer.queryRows(cancel).isEmpty()) {
+        assertThat(batch).isNotDone();
+        Thread.sleep(20);
+      }
+
+      assertThat(batch)
+          .failsWithin(Duration.ofSeconds(30))
+          .withThrowableThat()
+          .havingCause()
+          .isInstanceOfSatisfying(
+              SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("57014"));
+    }
+    other.execute("COMMIT");
+    assertThat(client.queryValue(COUNT_NEW)).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", COUNT_NEW})
+  void obeysTheLockTimeoutOfTheFlushingStatement(String flushingSql) throws SQLException {
+    other.execute("BEGIN; UPDATE parcels SET weight = 7 WHERE id = 5");
+    client.execute("BEGIN; " + UPSERT + "; SET LOCAL lock_timeout = '200ms'");
+
+    client.assertFails("55P03", flushingSql);
   }
 
   @Test

@@ -22,7 +22,6 @@ import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.time.EvaluationContext;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Function;
 
@@ -120,10 +119,7 @@ record StatementContexts(
   }
 
   StatementContext createContext(Snapshot snapshot, Authorizer authorizer, StatementTrace trace) {
-    transactions
-        .getTransaction()
-        .setLockTimeout(
-            Duration.ofMillis(transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT)));
+    transactions.applyLockTimeout();
     StatementContext context =
         new StatementContext(
             node,

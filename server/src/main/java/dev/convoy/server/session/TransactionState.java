@@ -12,6 +12,7 @@ import dev.convoy.server.statement.GrantScopes;
 import dev.convoy.server.statement.SessionSequences;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -165,9 +166,15 @@ final class TransactionState {
     return transaction;
   }
 
+  void applyLockTimeout() {
+    getTransaction()
+        .setLockTimeout(Duration.ofMillis(settings.getMilliseconds(Setting.LOCK_TIMEOUT)));
+  }
+
   /** See {@link Transaction#flushDeferredUpserts}. A cancellation ends the wait. */
   void flushDeferredUpserts() {
     if (transaction != null && hasWrites) {
+      applyLockTimeout();
       activity.getCanceller().runWatchingWrites(transaction, transaction::flushDeferredUpserts);
     }
   }
@@ -270,6 +277,7 @@ final class TransactionState {
         return OptionalLong.empty();
       }
       temporaryTables.prepareCommit(transaction);
+      applyLockTimeout();
       activity.getCanceller().watchWrites(transaction);
       OptionalLong version = transaction.commit();
       temporaryTables.finishCommit();
