@@ -388,6 +388,7 @@ final class RestorableBackupTest {
             manifest.definitions().stream()
                 .filter(definition -> !definition.kind().equals("view owner"))
                 .toList(),
+            null,
             manifest.parts())
         .store(file);
     Files.writeString(file, Files.readString(file).replace("has_view_owners=true", ""));

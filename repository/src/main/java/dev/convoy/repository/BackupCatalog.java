@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param objectDirectories the encoded names of the OIDs, by the name of each OID alias that a
  *     column has. Null if there is none, and below cluster version 5, where they are definitions.
+ * @param objects null below cluster version 6
  */
 @Tag("BackupCatalog")
 public record BackupCatalog(
     List<Definition> definitions,
     List<Table> tables,
-    @Appended @Nullable Map<String, String> objectDirectories) {
+    @Appended @Nullable Map<String, String> objectDirectories,
+    @Appended @Nullable ObjectGraph objects) {
   /**
    * A definition of this kind has the encoded names of the OIDs of one OID alias. It is a query of
    * one literal. Only a backup from below cluster version 5 has one.
@@ -30,7 +32,7 @@ public record BackupCatalog(
   private static final String DIRECTORY_PREFIX = "SELECT '";
 
   public BackupCatalog(List<Definition> definitions, List<Table> tables) {
-    this(definitions, tables, null);
+    this(definitions, tables, null, null);
   }
 
   public Map<String, String> getObjectDirectories() {

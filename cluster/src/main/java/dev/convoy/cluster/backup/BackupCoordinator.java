@@ -159,6 +159,6 @@ record BackupCoordinator(
     Map<String, String> directories =
         OidTranslation.encodeDirectories(
             sources, kind -> catalogReader.get().getDirectory(snapshot, kind));
-    return new BackupCatalog(definitions, sources, directories.isEmpty() ? null : directories);
+    return new BackupCatalog(definitions, sources, directories.isEmpty() ? null : directories, catalogReader.get().createObjectGraph(snapshot));
   }
 }

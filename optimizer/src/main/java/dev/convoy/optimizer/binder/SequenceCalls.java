@@ -140,7 +140,7 @@ record SequenceCalls(BindingContext context) {
     return SequenceReferences.formatCall(formatName(name));
   }
 
-  private static Optional<String> findLiteral(Term term) {
+  static Optional<String> findLiteral(Term term) {
     return switch (term) {
       case Term.StringLiteral literal when !literal.value().matches("\\d+") ->
           Optional.of(literal.value());

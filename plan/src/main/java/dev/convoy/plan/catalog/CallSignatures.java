@@ -1,8 +1,6 @@
 package dev.convoy.plan.catalog;
 
 import dev.convoy.types.format.PostgresTypes;
-import java.util.Arrays;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -30,22 +28,6 @@ public final class CallSignatures {
   /** Returns the text between the name of {@code function} and its arguments. */
   static String formatClause(Catalog catalog, FunctionDescriptor function) {
     return " USING " + SequenceReferences.formatLiteral(formatSignature(catalog, function)) + " ";
-  }
-
-  /**
-   * Returns whether a call with {@code followingSql} after its name can denote the overload with
-   * {@code storedSignature}, a result of {@link FunctionDescriptor#formatSignature}. The id of a
-   * type in it matches each user's type.
-   */
-  public static boolean canSelectOverload(String followingSql, String storedSignature) {
-    Matcher clause = CLAUSE.matcher(followingSql);
-    return !clause.lookingAt()
-        || clause
-            .group()
-            .matches(
-                Arrays.stream(storedSignature.split("#\\d+", -1))
-                    .map(Pattern::quote)
-                    .collect(Collectors.joining(".+\\..+", "(?s) USING '", "' ")));
   }
 
   /**

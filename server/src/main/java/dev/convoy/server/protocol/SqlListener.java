@@ -44,6 +44,11 @@ public final class SqlListener implements AutoCloseable {
     socket.bind(address, BACKLOG);
   }
 
+  /** Returns the port that the system has chosen, after {@link #startAccepting}. */
+  public int getLocalPort() {
+    return serverSocket.getLocalPort();
+  }
+
   public boolean isBound() {
     return serverSocket.isBound();
   }

@@ -1,5 +1,6 @@
 package dev.convoy.server.system;
 
+import dev.convoy.repository.ObjectGraph;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.backup.CatalogReader;
 import dev.convoy.repository.BackupCatalog;
@@ -17,6 +18,11 @@ public record BackupCatalogReader(
   @Override
   public List<BackupCatalog.Definition> listDefinitions(Snapshot snapshot) {
     return definitionLister.apply(snapshot);
+  }
+
+  @Override
+  public ObjectGraph createObjectGraph(Snapshot snapshot) {
+    return ObjectTable.createGraph(snapshot);
   }
 
   @Override

@@ -58,6 +58,7 @@ final class ConvoyTables {
             .addColumn("schema_name", TEXT, Definition::schema),
         createLossTable(),
         OutdatedDefinitionTable.createTable(SCHEMA),
+        ObjectTable.createTable(SCHEMA),
         createHorizonTable());
   }
 

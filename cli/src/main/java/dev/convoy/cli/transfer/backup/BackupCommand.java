@@ -111,7 +111,7 @@ public final class BackupCommand implements Callable<Integer> {
                                   : copyPart(client, parts[index]))
               .toList());
       new BackupManifest(
-              plan.snapshotId(), plan.snapshotVersion(), plan.definitions(), List.of(parts))
+              plan.snapshotId(), plan.snapshotVersion(), plan.definitions(), plan.objects(), List.of(parts))
           .store(directory.resolve(BackupManifest.FILE_NAME));
       if (isShared) {
         // The first connection has been idle, and its node may have restarted.
@@ -166,7 +166,7 @@ public final class BackupCommand implements Callable<Integer> {
     createEmptyDirectory();
     int snapshotId =
         client.isSuperuser() ? ThreadLocalRandom.current().nextInt(1, 1_000_000_000) : 0;
-    return storePlan(new BackupManifest(snapshotId, UNKNOWN_VERSION, List.of(), List.of()));
+    return storePlan(new BackupManifest(snapshotId, UNKNOWN_VERSION, List.of(), null, List.of()));
   }
 
   /** Takes a new snapshot if a concurrent drop has made the position of a sequence unknown. */
@@ -230,7 +230,7 @@ public final class BackupCommand implements Callable<Integer> {
     if (!client.isSuperuser()) {
       definitions.addAll(ViewOwners.listOwnerDefinitions(client, definitions));
     }
-    return storePlan(new BackupManifest(snapshotId, version, definitions, parts));
+    return storePlan(new BackupManifest(snapshotId, version, definitions, ObjectIndex.readGraph(client), parts));
   }
 
   /**

@@ -8,8 +8,9 @@ import static dev.convoy.cli.transfer.backup.StatementRunner.INVALID_DEFINITION;
 import static dev.convoy.cli.transfer.backup.StatementRunner.findFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.repository.ObjectGraph;
+import dev.convoy.cli.transfer.client.SequenceAdvancer;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.convoy.cli.migration.BackupMigration;
 import dev.convoy.cli.migration.SequenceUpgrade;
@@ -59,13 +60,13 @@ final class DefinitionRestorer {
   private static final Pattern FAILED_CHECK =
       Pattern.compile(INVALID_DEFINITION + "|42710|" + SqlState.CHECK_VIOLATION.getCode());
 
+  private final List<Definition> definitions;
   private final List<Definition> steps;
 
   /** Empty if the whole backup is restored. */
   private final Set<String> selectedLabels;
 
   private final DefinitionSelector selector;
-  private final List<Definition> sharedObjects;
   private final SourceColumnChecker sourceColumns;
   private final RestoreProgress progress;
 
@@ -87,28 +88,30 @@ final class DefinitionRestorer {
   /** These objects of the cluster keep their definition, owner, privileges and comment. */
   private final Set<String> reusedLabels = new HashSet<>();
 
+  /** The labels of the sequences whose values a created one must not repeat, by its label. */
+  private final Map<String, List<String>> predecessorsByLabel = new LinkedHashMap<>();
+
   private final Set<String> createdSchemas = new HashSet<>();
   private final Set<String> omittedViews = new HashSet<>();
   private final Set<String> earlyChecks = new HashSet<>();
 
   DefinitionRestorer(
-      RestoreSource source, List<String> tableNames, boolean isSuperuser, CallQualifier qualifier) {
+      RestoreSource source, DefinitionSelector selector, boolean isSuperuser, CallQualifier qualifier) {
 
     this.qualifier = qualifier;
-    List<Definition> definitions =
+    definitions =
         source.definitions().stream()
             .map(definition -> definition.withSql(qualifier.qualifyCalls(definition.sql())))
             .toList();
 
     loadedLabels = Set.copyOf(source.tableLabels());
-    selector = new DefinitionSelector(definitions);
+    this.selector = selector;
     steps = RestoreSteps.listSteps(definitions);
     viewOwnersByLabel =
         Maps.uniqueIndex(
             steps.stream().filter(step -> step.kind().equals(ViewOwners.KIND)).toList(),
             Definition::table);
-    selectedLabels = selector.selectLabels(tableNames);
-    sharedObjects = selector.listSharedObjects(selectedLabels);
+    selectedLabels = selector.getSelectedLabels();
     sourceColumns = new SourceColumnChecker(definitions);
     progress = source.progressTable();
     // COPY FROM evaluates the checks, and fails for a role that row security binds.
@@ -129,13 +132,7 @@ final class DefinitionRestorer {
     if (nextIndex.isEmpty()) {
       ViewOwners.createUnknownOwner(
           client, viewOwnersByLabel.values().stream().filter(this::isSelected).toList());
-      List<Definition> releasedSequences =
-          SharedSequences.requireOriginalNames(client, selector, selectedLabels);
-      for (Definition object : Iterables.concat(sharedObjects, releasedSequences)) {
-        if (SharedObjects.tryReuse(client, object, steps)) {
-          progress.insertEntry(client, EntryKind.REUSED_OBJECT, object.table());
-        }
-      }
+      reuseObjects(client);
     }
     reusedLabels.addAll(progress.readEntries(client, EntryKind.REUSED_OBJECT));
     earlyChecks.addAll(progress.readEntries(client, EntryKind.EARLY_CHECK));
@@ -167,8 +164,47 @@ final class DefinitionRestorer {
       }
       byteCount += stepBytes;
     }
+    advanceSequences(client);
     recordProgress(client, steps.size(), defaults);
     return true;
+  }
+
+  /** Records the selected objects that the cluster already has. */
+  private void reuseObjects(Client client) throws SQLException {
+    if (selectedLabels.isEmpty()) {
+      return;
+    }
+    SharedSequences sequences = new SharedSequences(selector, new ObjectIndex(ObjectIndex.readGraph(client)));
+    sequences.requireOriginalNames();
+    Set<String> reusableLabels = new HashSet<>();
+    for (ObjectGraph.Node node : selector.listSelectedNodes()) {
+      if (selector.isShared(node) || sequences.isReleased(node)) {
+        reusableLabels.add(ObjectIndex.getLabel(node));
+      }
+      predecessorsByLabel.put(ObjectIndex.getLabel(node), sequences.listPredecessors(node).stream().map(ObjectIndex::getLabel).toList());
+    }
+    for (Definition object : definitions) {
+      if (ObjectIndex.isSharedKind(object.kind())
+          && reusableLabels.contains(object.table())
+          && SharedObjects.tryReuse(client, object, steps)) {
+        progress.insertEntry(client, EntryKind.REUSED_OBJECT, object.table());
+      }
+    }
+  }
+
+  private void advanceSequences(Client client) throws SQLException {
+    SequenceAdvancer advancer = new SequenceAdvancer(client);
+    for (Map.Entry<String, List<String>> copy : predecessorsByLabel.entrySet()) {
+      for (String label : copy.getValue()) {
+        String name = TableLabel.qualifyName(label);
+        Optional<String> failure = findFailure(client, "SELECT last_value FROM " + name, INVALID_OR_DENIED);
+        if (failure.isPresent()) {
+          addOmission("the position of sequence %s, whose values %s may repeat".formatted(label, copy.getKey()), failure.get());
+        } else {
+          advancer.advanceSequence(TableLabel.qualifyName(copy.getKey()), advancer.readPosition(name));
+        }
+      }
+    }
   }
 
   /** A function that another session has just created may have taken a built-in call. */
@@ -192,11 +228,7 @@ final class DefinitionRestorer {
   /** Such a step must follow the one that gives the table the owner of the sequence. */
   private boolean ownsReusedSequence(Definition step) {
     return step.kind().equals("serial")
-        && selector.listSequences().stream()
-            .anyMatch(
-                object ->
-                    reusedLabels.contains(object.table())
-                        && DefinitionSelector.ownsSequence(step, object));
+        && reusedLabels.stream().anyMatch(label -> step.sql().startsWith("ALTER SEQUENCE " + TableLabel.qualifyName(label) + " "));
   }
 
   /** A load skips a domain check that calls an invalid function, but a validation would fail. */
@@ -241,7 +273,7 @@ final class DefinitionRestorer {
           .anyMatch(label -> TableLabel.parse(label).schema().equals(step.table()));
     }
     return selectedLabels.isEmpty()
-        || DefinitionSelector.findConfiguredSchema(step)
+        || RestoreSteps.findConfiguredSchema(step)
             .filter(createdSchemas::contains)
             .isPresent()
         || (selectedLabels.contains(step.table()) && !reusedLabels.contains(step.table()));
@@ -462,6 +494,9 @@ final class DefinitionRestorer {
       }
     }
     requireKnownFunctions(client, latest);
+    if (!selectedLabels.isEmpty()) {
+      selector.describeMissingObjects(ObjectIndex.readGraph(client)).ifPresent(omissions::add);
+    }
     for (Definition step : steps) {
       if (step.isDefaultSettings() && isSelected(step)) {
         client.execute(step.sql());
@@ -504,7 +539,7 @@ final class DefinitionRestorer {
   }
 
   /** The ids of the parameter types differ between clusters. */
-  private static String removeTypeIds(String functionLabel) {
+  static String removeTypeIds(String functionLabel) {
     return functionLabel.replaceAll("#\\d+", "#");
   }
 

@@ -49,6 +49,7 @@ record LogicalRestore(
             manifest.parts().stream().map(BackupManifest.Part::checksum).toList().hashCode()),
         /* isLogical= */ true,
         manifest.definitions(),
+        manifest.objects(),
         List.copyOf(partsByTable.keySet()),
         progressTable,
         isResumed,

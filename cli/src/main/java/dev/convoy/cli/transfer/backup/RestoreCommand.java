@@ -1,5 +1,7 @@
 package dev.convoy.cli.transfer.backup;
 
+import dev.convoy.types.ImmutableLists;
+import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.backup.RestoreProgress.EntryKind;
 import dev.convoy.cli.transfer.client.CallQualifier;
@@ -41,12 +43,20 @@ public final class RestoreCommand implements Callable<Integer> {
           "Restore only this table (SCHEMA.TABLE outside public), with its indexes and privileges. May be repeated.")
   private List<String> tableNames = List.of();
 
+  @Option(
+      names = "--object",
+      paramLabel = "NAME",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Restore only this type, sequence or function, such as 'SCHEMA.get_fee(int4)', and any --table. May be repeated.")
+  private List<String> objectNames = List.of();
+
   @Option(names = "--jobs", description = "The number of parts that are loaded at once.")
   private int jobCount = 4;
 
   @Option(
       names = "--resume",
-      description = "Continue an interrupted restore that had the same --table options.")
+      description = "Continue an interrupted restore that had the same --table and --object options.")
   private boolean isResumed;
 
   @Mixin private RepositoryRestore repository = new RepositoryRestore();
@@ -57,10 +67,10 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
     RestoreSource source =
         repository.isSelected(!directory.toString().isEmpty())
-            ? repository.openSource(connection, tableNames)
+            ? repository.openSource(connection, listSelectedNames())
             : new LogicalRestore(
                     directory,
-                    tableNames,
+                    listSelectedNames(),
                     isResumed,
                     new ParallelLoader(this::openClient, Math.max(1, jobCount)))
                 .openSource();
@@ -70,11 +80,40 @@ public final class RestoreCommand implements Callable<Integer> {
             "--table " + name + " is not one of the backup's tables " + source.tableLabels());
       }
     }
-    return restoreSource(source);
+    List<String> sharedLabels =
+        source.definitions().stream()
+            .filter(definition -> ObjectIndex.isSharedKind(definition.kind()))
+            .map(BackupManifest.Definition::table)
+            .toList();
+    for (String name : objectNames) {
+      if (!sharedLabels.contains(name)) {
+        throw new IllegalArgumentException(
+            "--object %s is not one of the backup's types, sequences and functions %s".formatted(name, sharedLabels));
+      }
+    }
+    return restoreSource(source, createSelector(source));
+  }
+
+  /** Returns an empty list for the whole backup. */
+  private List<String> listSelectedNames() {
+    return ImmutableLists.concatenate(tableNames, objectNames);
+  }
+
+  private DefinitionSelector createSelector(RestoreSource source) throws IOException, SQLException, InterruptedException {
+    if (listSelectedNames().isEmpty()) {
+      return DefinitionSelector.selectAll();
+    }
+    return new DefinitionSelector(
+        source.objects() != null ? source.objects() : ScratchCatalog.deriveGraph(source.definitions()),
+        listSelectedNames());
   }
 
   private Client openClient(int hostIndex) throws SQLException {
-    Client client = Client.connectWithFixedSettings(connection, hostIndex);
+    return configureSession(Client.connectWithFixedSettings(connection, hostIndex));
+  }
+
+  /** Returns {@code client} with the settings under which the definitions of a backup run. */
+  static Client configureSession(Client client) throws SQLException {
     if (client.isSuperuser()) {
       // A backup names no owner for the objects of the administrator.
       client.changeSettingIfAllowed("ROLE " + SchemaFormatter.quoteName(Role.ADMINISTRATOR.name()));
@@ -89,7 +128,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Returns the exit status. */
-  private int restoreSource(RestoreSource source)
+  private int restoreSource(RestoreSource source, DefinitionSelector selector)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     RestoreProgress progressTable = source.progressTable();
     DefinitionRestorer definitions;
@@ -99,10 +138,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
       definitions =
           new DefinitionRestorer(
-              source, tableNames, client.isSuperuser(), CallQualifier.readFrom(client));
+              source, selector, client.isSuperuser(), CallQualifier.readFrom(client));
       labels = createTables(client, source, definitions);
     }
-    List<String> omissions = new ArrayList<>(loadRows(source, labels));
+    List<String> omissions = new ArrayList<>(tableNames.isEmpty() && !objectNames.isEmpty() ? List.of() : loadRows(source, labels));
     try (Client client = openClient(0)) {
       omissions.addAll(progressTable.readEntries(client, EntryKind.OMISSION));
       client.execute("BEGIN");
@@ -144,7 +183,7 @@ public final class RestoreCommand implements Callable<Integer> {
     boolean hasCreatedObjects = definitions.createObjects(client);
     List<String> labels =
         source.tableLabels().stream()
-            .filter(label -> tableNames.isEmpty() || tableNames.contains(label))
+            .filter(label -> listSelectedNames().isEmpty() || tableNames.contains(label))
             .filter(label -> !definitions.isOmitted(label))
             .toList();
     if (hasCreatedObjects) {

@@ -1,5 +1,7 @@
 package dev.convoy.cli.transfer.backup;
 
+import dev.convoy.repository.ObjectGraph;
+import org.jspecify.annotations.Nullable;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -11,6 +13,7 @@ import java.util.concurrent.ExecutionException;
  *
  * @param identity differs from that of every other backup with the same progress table
  * @param isLogical whether the rows are loaded by COPY
+ * @param objects null below cluster version 6
  * @param tableLabels those that --table may name
  * @param isResumed whether the cluster must already have the progress table
  */
@@ -19,6 +22,7 @@ record RestoreSource(
     String identity,
     boolean isLogical,
     List<BackupManifest.Definition> definitions,
+    @Nullable ObjectGraph objects,
     List<String> tableLabels,
     RestoreProgress progressTable,
     boolean isResumed,

@@ -1,5 +1,6 @@
 package dev.convoy.cli.transfer.backup;
 
+import java.util.Optional;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
@@ -25,6 +26,11 @@ final class RestoreSteps {
       Pattern.compile("CREATE DOMAIN %1$s AS (%1$s)".formatted(NAME));
   private static final Pattern DOMAIN_DEFAULT =
       Pattern.compile("(?s)ALTER DOMAIN " + NAME + " SET DEFAULT (.*)");
+
+  private static final Pattern SCHEMA_STATEMENT =
+      Pattern.compile(
+          "(?:ALTER|(?:COMMENT|GRANT [A-Z, ]+|REVOKE [A-Z, ]+) ON) SCHEMA (public|%s) "
+              .formatted(SqlText.QUOTED_NAME));
 
   /** A step needs only those of its own and of earlier phases. */
   enum Phase {
@@ -69,6 +75,12 @@ final class RestoreSteps {
           Phase.RULES;
       default -> Phase.OBJECTS;
     };
+  }
+
+  /** Returns the schema whose owner, privileges or comment {@code step} sets. */
+  static Optional<String> findConfiguredSchema(Definition step) {
+    Matcher name = SCHEMA_STATEMENT.matcher(step.sql());
+    return name.lookingAt() ? Optional.of(SqlText.unquoteName(name.group(1))) : Optional.empty();
   }
 
   /**

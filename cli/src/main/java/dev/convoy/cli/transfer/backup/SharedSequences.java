@@ -1,136 +1,151 @@
 package dev.convoy.cli.transfer.backup;
 
-import dev.convoy.cli.transfer.client.Client;
+import static dev.convoy.cli.transfer.backup.ObjectIndex.getLabel;
+
 import dev.convoy.cli.transfer.client.TableLabel;
-import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
+import dev.convoy.repository.ObjectGraph.Node;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Optional;
 
 /**
  * An owned sequence follows its table into another schema. If {@code restore --table} created it
  * again, the restored table would repeat the values of the objects that share the moved one.
  */
-final class SharedSequences {
-  private SharedSequences() {}
-
-  /**
-   * Raises 55000 if another object may still use a sequence among {@code labels} under another name
-   * or owner. Returns the sequences of the backup that only their table uses, and that the cluster
-   * has without an owner, as after the remedy for that error.
-   */
-  static List<Definition> requireOriginalNames(
-      Client client, DefinitionSelector backup, Set<String> labels) throws SQLException {
-    List<Definition> selected =
-        backup.listSequences().stream().filter(stored -> labels.contains(stored.table())).toList();
-    if (selected.isEmpty()) {
-      return List.of();
-    }
-    List<Definition> definitions = readDefinitions(client);
-    DefinitionSelector cluster = new DefinitionSelector(definitions);
-    Map<Boolean, List<Definition>> ownedByIsShared =
-        backup.listOwnedSequences(labels).stream()
-            .collect(
-                Collectors.partitioningBy(
-                    sequence -> !backup.listOtherUsers(sequence, labels).isEmpty()));
-    requireOriginalOwners(
-        ownedByIsShared.getOrDefault(true, List.of()), backup, cluster, definitions, labels);
-    for (Definition stored : selected) {
-      if (!cluster.hasSequence(stored.table())) {
-        rejectSuccessors(stored, backup, cluster, labels);
+record SharedSequences(DefinitionSelector selector, ObjectIndex cluster) {
+  /** Raises 55000 if another object may use a selected sequence under another name or owner. */
+  void requireOriginalNames() throws SQLException {
+    for (Node stored : selector.listSelectedNodes()) {
+      if (!stored.kind().equals(Node.SEQUENCE_KIND)) {
+        continue;
+      }
+      Optional<Node> namesake = findNamesake(stored);
+      Optional<Node> moved = cluster.findSameObject(getBackup(), stored);
+      if (namesake.isPresent()) {
+        requireOriginalOwner(stored, namesake.get());
+      } else if (moved.isPresent()) {
+        requireNoOtherUser(stored, moved.get());
+      } else {
+        rejectSuccessors(stored);
       }
     }
-    return ownedByIsShared.getOrDefault(false, List.of()).stream()
-        .filter(stored -> cluster.hasSequence(stored.table()) && !cluster.hasOwner(stored))
-        .toList();
   }
 
   /**
-   * A sequence that the backup lacks may be the missing {@code stored} if an earlier user of that
-   * is bound to it, or if it has the same name and a user in the original schema.
+   * Returns whether the cluster has {@code stored} without an owner, as after the remedy for an
+   * error of {@link #requireOriginalNames}.
    */
-  private static void rejectSuccessors(
-      Definition stored, DefinitionSelector backup, DefinitionSelector cluster, Set<String> labels)
-      throws SQLException {
-    TableLabel original = TableLabel.parse(stored.table());
-    List<String> earlierUsers = backup.listOtherUsers(stored, labels);
-    for (Definition current : cluster.listSequences()) {
-      if (backup.hasSequence(current.table())) {
-        continue;
+  boolean isReleased(Node stored) {
+    return findNamesake(stored).filter(current -> current.owningTableId() == null).isPresent();
+  }
+
+  /**
+   * Returns the sequences beyond whose positions a new copy of {@code stored} must continue. An
+   * untracked caller may have taken values from them, and will find the copy by its name.
+   */
+  List<Node> listPredecessors(Node stored) {
+    if (!isSequence(stored)
+        || cluster.findByLabel(getLabel(stored)).isPresent()
+        || cluster.listNodes().stream().noneMatch(Node::hasUntrackedReferences)) {
+      return List.of();
+    }
+    return cluster
+        .findSameObject(getBackup(), stored)
+        .map(List::of)
+        .orElseGet(
+            () ->
+                listNewSequences().stream()
+                    .filter(current -> current.name().equals(stored.name()))
+                    .toList());
+  }
+
+  private ObjectIndex getBackup() {
+    return selector.getBackupObjects();
+  }
+
+  private Optional<Node> findNamesake(Node stored) {
+    return cluster
+        .findByLabel(getLabel(stored))
+        .filter(current -> current.kind().equals(Node.SEQUENCE_KIND));
+  }
+
+  private static boolean isSequence(Node node) {
+    return node.kind().equals(Node.SEQUENCE_KIND) || node.kind().equals(Node.IDENTITY_KIND);
+  }
+
+  /** Returns the object of the backup that has the id, or else the name, of {@code current}. */
+  private Optional<Node> findStored(Node current) {
+    return getBackup()
+        .findSameObject(cluster, current)
+        .or(() -> getBackup().findByLabel(getLabel(current)));
+  }
+
+  private List<Node> listNewSequences() {
+    return cluster.listNodes().stream()
+        .filter(current -> isSequence(current) && findStored(current).isEmpty())
+        .toList();
+  }
+
+  private void requireOriginalOwner(Node stored, Node current) throws SQLException {
+    if (selector.hasSelectedOwner(stored)
+        && selector.isShared(stored)
+        && cluster
+            .findOwningTable(current)
+            .filter(owner -> !selector.getSelectedLabels().contains(getLabel(owner)))
+            .isPresent()) {
+      throw createFailure(
+          stored,
+          current,
+          "sequence %s is shared in the backup, but another table owns the sequence of that name"
+              .formatted(getLabel(stored)));
+    }
+  }
+
+  /** The table that is being restored beside its moved original may repeat that one's values. */
+  private void requireNoOtherUser(Node stored, Node moved) throws SQLException {
+    for (Node user : cluster.listUsers(moved)) {
+      if (!user.kind().equals("table")
+          || findStored(user).filter(selector.listSelectedNodes()::contains).isEmpty()) {
+        throw createFailure(
+            stored,
+            moved,
+            "sequence %s is now %s, and %s uses it"
+                .formatted(getLabel(stored), getLabel(moved), getLabel(user)));
       }
-      boolean hasSameName = TableLabel.parse(current.table()).name().equals(original.name());
-      if (!hasSameName && earlierUsers.isEmpty()) {
-        continue;
-      }
-      for (String user : cluster.listBorrowers(current)) {
-        if (earlierUsers.contains(user)
-            || (hasSameName && TableLabel.parse(user).schema().equals(original.schema()))) {
+    }
+  }
+
+  /**
+   * An earlier restore gives {@code stored} another id, and an older backup has none. So a sequence
+   * that the backup lacks may be it: if an earlier user is bound to it, if it has the same name and
+   * a user in the original schema, or if it has a user that may be a renamed earlier one.
+   */
+  private void rejectSuccessors(Node stored) throws SQLException {
+    List<Node> earlierUsers = selector.listOtherUsers(stored);
+    boolean mayHaveRenamedUser =
+        !cluster.hasIdsOf(getBackup())
+            && earlierUsers.stream().anyMatch(user -> cluster.findByLabel(getLabel(user)).isEmpty());
+    for (Node current : listNewSequences()) {
+      for (Node user : cluster.listUsers(current)) {
+        if (current.kind().equals(Node.SEQUENCE_KIND)
+            && (findStored(user).map(earlierUsers::contains).orElse(mayHaveRenamedUser)
+                || (current.name().equals(stored.name()) && user.schema().equals(stored.schema())))) {
           throw createFailure(
               stored,
               current,
               "sequence %s is missing, but %s uses the sequence %s, which the backup lacks (if that is another one, create the sequence %1$s at or beyond the backup's position)"
-                  .formatted(stored.table(), user, current.table()));
+                  .formatted(getLabel(stored), getLabel(user), getLabel(current)));
         }
       }
     }
   }
 
-  private static void requireOriginalOwners(
-      List<Definition> sequences,
-      DefinitionSelector backup,
-      DefinitionSelector cluster,
-      List<Definition> definitions,
-      Set<String> labels)
-      throws SQLException {
-    for (Definition stored : sequences) {
-      for (String user : backup.listOtherUsers(stored, labels)) {
-        for (Definition current : cluster.listBorrowedSequences(user)) {
-          if (!cluster.hasSequence(stored.table()) && !backup.hasSequence(current.table())) {
-            throw createOwnerFailure(
-                stored,
-                current,
-                "which %s may use (if it does not, create the sequence %s at or beyond the backup's position)"
-                    .formatted(user, stored.table()));
-          }
-        }
-      }
-      if (definitions.stream()
-          .filter(owner -> !labels.contains(owner.table()))
-          .anyMatch(owner -> DefinitionSelector.ownsSequence(owner, stored))) {
-        throw createOwnerFailure(stored, stored, "which has its name");
-      }
-    }
-  }
-
-  private static List<Definition> readDefinitions(Client client) throws SQLException {
-    return client
-        .queryRows(
-            "SELECT kind, schema_name, name, definition FROM convoy.definitions WHERE schema_name IS NOT NULL")
-        .stream()
-        .map(
-            row ->
-                new Definition(
-                    row.get(0), new TableLabel(row.get(1), row.get(2)).toString(), row.get(3)))
-        .toList();
-  }
-
-  private static SQLException createOwnerFailure(
-      Definition stored, Definition current, String clause) {
-    return createFailure(
-        stored,
-        current,
-        "sequence %s is shared in the backup, but another table owns the sequence %s, %s"
-            .formatted(stored.table(), current.table(), clause));
-  }
-
-  private static SQLException createFailure(Definition stored, Definition current, String cause) {
-    TableLabel source = TableLabel.parse(current.table());
-    TableLabel target = TableLabel.parse(stored.table());
-    String alteration = "ALTER SEQUENCE " + TableLabel.qualifyName(current.table());
+  private static SQLException createFailure(Node stored, Node current, String cause) {
+    TableLabel source = TableLabel.parse(getLabel(current));
+    TableLabel target = TableLabel.parse(getLabel(stored));
+    String alteration = "ALTER SEQUENCE " + TableLabel.qualifyName(getLabel(current));
     StringBuilder remedy = new StringBuilder(alteration + " OWNED BY NONE");
     if (!source.name().equals(target.name())) {
       remedy.append("; " + alteration + " RENAME TO " + SchemaFormatter.quoteName(target.name()));

@@ -71,7 +71,7 @@ public record Client(Connection connection) implements AutoCloseable {
     return client;
   }
 
-  private void applyFixedSettings() throws SQLException {
+  public void applyFixedSettings() throws SQLException {
     for (String setting : FIXED_SETTINGS) {
       changeSettingIfAllowed(setting);
     }

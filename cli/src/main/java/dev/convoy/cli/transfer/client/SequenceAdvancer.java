@@ -25,9 +25,7 @@ public record SequenceAdvancer(Client client) {
             .orElseThrow(() -> new SQLException(name + " is not a sequence", "42809"));
     // The lock keeps nextval from passing the position between its reading and setval.
     client.execute("ALTER SEQUENCE %s CACHE %s".formatted(name, options.getLast()));
-    List<String> row = client.queryRows("SELECT last_value, is_called FROM " + name).getFirst();
-    SequencePosition current =
-        new SequencePosition(Long.parseLong(row.getFirst()), row.getLast().equals("t"));
+    SequencePosition current = readPosition(name);
     SequencePosition position =
         hasReached(current, minPosition, !options.getFirst().startsWith("-"))
             ? current
@@ -35,6 +33,12 @@ public record SequenceAdvancer(Client client) {
     client.execute(
         "SELECT pg_catalog.setval(%s, %s, %s)"
             .formatted(literal, position.lastValue(), position.isCalled()));
+  }
+
+  /** {@code name} is the SQL name of the sequence. */
+  public SequencePosition readPosition(String name) throws SQLException {
+    List<String> row = client.queryRows("SELECT last_value, is_called FROM " + name).getFirst();
+    return new SequencePosition(Long.parseLong(row.getFirst()), row.getLast().equals("t"));
   }
 
   /** Returns whether each value that precedes {@code target} also precedes {@code position}. */

@@ -1,5 +1,9 @@
 package dev.convoy.cli.transfer.manifest;
 
+import dev.convoy.repository.ObjectGraph;
+import org.jspecify.annotations.Nullable;
+import java.util.Base64;
+import dev.convoy.types.io.RecordCodec;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.repository.BackupCatalog;
@@ -17,9 +21,9 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 
-/** The list of a backup's contents. */
+/** The list of a backup's contents. {@code objects} is null below cluster version 6. */
 public record BackupManifest(
-    int snapshotId, long snapshotVersion, List<Definition> definitions, List<Part> parts) {
+    int snapshotId, long snapshotVersion, List<Definition> definitions, @Nullable ObjectGraph objects, List<Part> parts) {
   /** The manifest of a complete backup. It is written last. */
   public static final String FILE_NAME = "manifest.properties";
 
@@ -30,6 +34,9 @@ public record BackupManifest(
 
   /** Release 0.3.0 did not write this property, and no {@link ViewOwners}. */
   public static final String VIEW_OWNERS_KEY = "has_view_owners";
+
+  /** Has the {@link ObjectGraph} in the encoding of a repository, as Base64. */
+  public static final String OBJECTS_KEY = "objects";
 
   /**
    * A statement that restores an object.
@@ -115,10 +122,12 @@ public record BackupManifest(
               properties.getProperty(prefix + ".table"),
               properties.getProperty(prefix)));
     }
+    String objects = properties.getProperty(OBJECTS_KEY);
     return new BackupManifest(
         Integer.parseInt(properties.getProperty("snapshot_id", "0")),
         number.applyAsLong("snapshot_version"),
         definitions,
+ objects == null ? null : RecordCodec.decode(Base64.getDecoder().decode(objects), ObjectGraph.class),
         parts);
   }
 
@@ -130,7 +139,9 @@ public record BackupManifest(
     Properties properties = new Properties();
     properties.setProperty("format", FORMAT_VERSION);
     properties.setProperty(VIEW_OWNERS_KEY, "true");
-
+    if (objects != null) {
+ properties.setProperty(OBJECTS_KEY, Base64.getEncoder().encodeToString(RecordCodec.encode(objects)));
+}
     properties.setProperty("snapshot_id", "" + snapshotId);
     properties.setProperty("snapshot_version", "" + snapshotVersion);
     properties.setProperty("statement_count", "" + definitions.size());
