@@ -76,6 +76,7 @@
 ## Recovery
 
 - [An explicit cluster id for directories that have none](recovery/cluster_id_assignment.md)
+- [Two histories never mix](recovery/two_histories.md)
 - [The last commit in shared memory](recovery/commits_in_shared_memory.md)
 - [A surviving log whose other voters have left](recovery/departed_voters_after_a_loss.md)
 - [Disk errors](recovery/disk_errors.md)
@@ -134,6 +135,7 @@
 
 ## SQL
 
+- [A default collation, and one derivation in the binder](sql/default_collation_in_the_binder.md)
 - [The ends of the calendar](sql/ends_of_the_calendar.md)
 - [Grouping keys are matched as bound expressions](sql/grouping_keys_as_bound_expressions.md)
 - [Identifiers are cut in the statement's text](sql/identifier_length.md)

@@ -18,6 +18,7 @@ import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
 import dev.convoy.cluster.schema.CatalogContents;
 import dev.convoy.cluster.schema.CatalogMap;
+import dev.convoy.cluster.schema.DefaultCollations;
 import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.SequencePosition;
@@ -250,6 +251,9 @@ public final class MetadataState implements ReplicatedState {
       legacy.resumeLosses(losses, lineage.hasAcceptedLoss());
       legacy = null;
     }
+    if (!previousVersion.isAtLeast(ClusterVersion.V6) && version.isAtLeast(ClusterVersion.V6)) {
+      catalog.replaceContents(DefaultCollations.upgradeContents(catalog.getSchema()), index);
+    }
     // A new cluster has no commit, and so no definition.
     if (!previousVersion.isAtLeast(version)
         && version.isAtLeast(ClusterVersion.V6)
@@ -280,6 +284,16 @@ public final class MetadataState implements ReplicatedState {
 
   public synchronized HistoryMark getMark() {
     return lineage.getMark();
+  }
+
+  /** Marks {@code body} for a node whose branch ends with the term {@code knownTermId}. */
+  synchronized MetadataProtocol.MarkedReply markReply(long knownTermId, byte[] body) {
+    HistoryMark mark = lineage.getMark();
+    return new MetadataProtocol.MarkedReply(
+        mark,
+        commitLog.getVersion(),
+        mark.termId() == knownTermId ? null : lineage.listLastTerms(),
+        body);
   }
 
   synchronized boolean verifyMark(HistoryMark mark) {
