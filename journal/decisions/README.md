@@ -161,6 +161,7 @@
 ## Transfer
 
 - [Backup repositories](transfer/backup_repositories.md)
+- [Dependencies in backups, and stubs in imports](transfer/dependencies_and_stubs.md)
 - [How a backup names the function of a call](transfer/calls_by_signature.md)
 - [CSV import: delimiters and types](transfer/csv_import.md)
 - [An import keeps PostgreSQL's answers, or is refused](transfer/import_keeps_answers.md)

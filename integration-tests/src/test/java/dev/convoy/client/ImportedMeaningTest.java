@@ -3,10 +3,10 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,7 +135,7 @@ final class ImportedMeaningTest {
             CREATE VIEW kept.totals AS SELECT kept.add_fee(1) AS total;
             """);
     assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
-    assertThat(client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept'"))
+    assertThat(listImportedNames("true"))
         .containsExactlyInAnyOrder("fee", "get_fee(numeric)", "bills");
   }
 
@@ -168,8 +168,7 @@ final class ImportedMeaningTest {
                 """)
         .getCheckedOutput();
     assertThat(
-            client.queryRows(
-                "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind LIKE '%view'"))
+            listImportedNames("kind LIKE '%view'"))
         .containsExactly("all_ids");
   }
 
@@ -206,8 +205,7 @@ final class ImportedMeaningTest {
         """);
     assertThat(result.exitStatus()).isEqualTo(3);
     assertThat(
-            client.queryRows(
-                "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind IN ('function', 'policy')"))
+            listImportedNames("kind IN ('function', 'policy')"))
         .isEmpty();
   }
 
@@ -226,7 +224,7 @@ final class ImportedMeaningTest {
         """)
             .getCheckedOutput();
     assertThat(output).contains("the owners of all objects", "bypass the row security");
-    assertThat(client.queryRows("SELECT viewname FROM pg_views WHERE schemaname = 'kept'"))
+    assertThat(listImportedNames("kind = 'view'"))
         .containsExactly("own_bills");
   }
 
@@ -249,7 +247,7 @@ final class ImportedMeaningTest {
         """);
     try {
       assertThat(client.queryRows("TABLE kept.sizes")).containsExactly("1|9|a");
-      client.assertFails("42P01", "TABLE kept.labels");
+      client.assertFails("0A000", "TABLE kept.labels");
       assertThat(result.exitStatus()).isEqualTo(3);
     } finally {
       client.execute("DROP FUNCTION public.cardinality CASCADE");
@@ -308,12 +306,14 @@ final class ImportedMeaningTest {
                   """)
               .getCheckedOutput();
       assertThat(output).contains("left out: CREATE VIEW kept.current_rate");
-      client.assertFails("42P01", "SELECT kept.get_rate()");
-      client.assertFails("42P01", "SELECT kept.count_items()");
+      client.assertFails("0A000", "SELECT kept.get_rate()");
+      client.assertFails("0A000", "SELECT kept.count_items()");
       assertThat(client.queryValue("TABLE kept.current_fee")).isEqualTo("21");
       client.execute("SET search_path = kept, hidden");
-      String rate = client.queryValue("SELECT get_any_rate()");
-      KnownIssues.expectFailure("steward-8", () -> assertThat(rate).isNotEqualTo("2"));
+      assertThat(client.assertFails("0A000", "SELECT get_any_rate()")).contains("left out the view kept.rates");
+      client.assertFails("0A000", "SELECT 1 FROM rates WHERE false");
+      client.execute("DROP VIEW rates; CREATE VIEW rates AS SELECT 1 AS rate");
+      assertThat(client.queryValue("SELECT get_any_rate()")).isEqualTo("1");
     } finally {
       client.execute("DROP SCHEMA IF EXISTS hidden CASCADE");
     }
@@ -379,9 +379,11 @@ final class ImportedMeaningTest {
                 """)
         .getCheckedOutput();
     assertThat(
-            client.queryRows(
-                "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind IN ('function', 'check')"))
+            listImportedNames("kind IN ('function', 'check')"))
         .containsExactlyInAnyOrder("add_tax(numeric)", "bills");
+    assertThat(client.queryValue("SELECT kept.add_tax(1)")).isEqualTo("1.5");
+    client.assertFails("0A000", "SELECT round(1.5::float8, 1)");
+    client.execute("DROP FUNCTION public.round, public.abs");
   }
 
   @ParameterizedTest
@@ -421,8 +423,7 @@ final class ImportedMeaningTest {
     assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
     assertThat(result.output()).contains("hides all of its rows", "kept.bills.is_open: DEFAULT");
     assertThat(
-            client.queryRows(
-                "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND kind IN ('function', 'view')"))
+            listImportedNames("kind IN ('function', 'view')"))
         .containsExactlyInAnyOrder("count_users()", "user_count");
     assertThat(client.queryValue("SELECT count(*) FROM pg_policies WHERE schemaname = 'kept'"))
         .isEqualTo("0");
@@ -448,7 +449,7 @@ final class ImportedMeaningTest {
                 """
                     .formatted(body, symbol));
     assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
-    assertThat(client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept'"))
+    assertThat(listImportedNames("true"))
         .containsExactlyInAnyOrder("bills", "add(numeric,int4)", "built_in");
   }
 
@@ -497,25 +498,42 @@ final class ImportedMeaningTest {
         );
         """);
     assertThat(client.queryValue("SELECT kept.is_public(1)")).isEqualTo("t");
-    client.assertFails("42883", "SELECT kept.count_open()");
+    client.assertFails("0A000", "SELECT kept.count_open()");
   }
 
   @Test
-  void omitsTheOverloadsOfAFunctionThatUsesAChangedColumn() throws Exception {
+  void givesNoCallOfAnOmittedFunctionToAnOverload() throws Exception {
     importDump(
             """
             CREATE FUNCTION kept.get_fee(integer) RETURNS numeric LANGUAGE sql AS 'SELECT count(settings) FROM kept.users';
             CREATE FUNCTION kept.get_fee(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
             CREATE FUNCTION kept.get_tax(integer) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
             CREATE FUNCTION kept.get_tax(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
+            CREATE FUNCTION kept.get_host(integer) RETURNS inet LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+            CREATE FUNCTION kept.get_host(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
+            CREATE FUNCTION kept.get_sum(VARIADIC integer[]) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+            CREATE FUNCTION kept.get_sum(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
+            CREATE FUNCTION kept.get_median(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
+            CREATE AGGREGATE kept.get_median(integer) (
+                SFUNC = int4pl,
+                STYPE = integer
+            );
             CREATE TABLE kept.users (
                 settings xml
             );
             """)
         .getCheckedOutput();
-    client.assertFails("42883", "SELECT kept.get_fee(1)");
-    KnownIssues.expectFailure(
-        "transit-1", () -> client.assertFails("42883", "SELECT kept.get_tax(1)"));
+    for (String name : List.of("get_fee", "get_tax", "get_host", "get_sum", "get_median")) {
+      assertThat(client.assertFails("0A000", "SELECT kept." + name + "(1)")).contains("left out the function kept." + name);
+    }
+    assertThat(client.queryRows("SELECT kept.get_fee(1.5), kept.get_tax(1.5)")).containsExactly("2|2");
+    client.execute("CREATE OR REPLACE FUNCTION kept.get_tax(integer) RETURNS numeric RETURN 1");
+    assertThat(client.queryValue("SELECT kept.get_tax(1)")).isEqualTo("1");
+  }
+
+  /** Returns the definitions in the schema kept that satisfy {@code condition} and are no stubs. */
+  private List<String> listImportedNames(String condition) throws SQLException {
+    return client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND definition NOT LIKE '%convoy_stub(%' AND " + condition);
   }
 
   private CommandResult importDump(String dump, String... options) throws IOException {

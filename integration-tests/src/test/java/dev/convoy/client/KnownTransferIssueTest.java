@@ -18,8 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The open bugs of import, backup and restore. */
 final class KnownTransferIssueTest {
@@ -43,7 +41,6 @@ final class KnownTransferIssueTest {
   @AfterEach
   void clearCluster() throws SQLException {
     TransferCommands.clearCluster(client);
-    client.execute("DROP FUNCTION IF EXISTS get_next CASCADE");
   }
 
   @Test
@@ -61,25 +58,6 @@ final class KnownTransferIssueTest {
     CommandResult result = runCommand(cluster, "restore", "--directory", directory);
     assertThat(result.exitStatus()).as(result.output()).isNotEqualTo(1);
     KnownIssues.expectFailure("N41", () -> assertThat(result.exitStatus()).isZero());
-  }
-
-  @Test
-  void restoresATableBesideASequenceOfTheSameName() throws Exception {
-    client.execute(
-        """
-        CREATE SCHEMA acme; CREATE TABLE acme.orders (id serial);
-        CREATE FUNCTION acme.reserve_id() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('acme.orders_id_seq')$$""");
-    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
-    client.execute("DROP TABLE acme.orders; CREATE TABLE orders (id serial)");
-    Object[] arguments = {"restore", "--directory", directory, "--table=acme.orders"};
-    CommandResult result = runCommand(cluster, arguments);
-    KnownIssues.expectFailure("custody-3", () -> assertThat(result.exitStatus()).isZero());
-
-    assertThat(result.output()).contains("create the sequence acme.orders_id_seq");
-    client.execute("CREATE SEQUENCE acme.orders_id_seq AS integer START 10");
-    runCommand(cluster, arguments).getCheckedOutput();
-    assertThat(client.queryValue("INSERT INTO acme.orders DEFAULT VALUES RETURNING id"))
-        .isEqualTo("10");
   }
 
   @Test
@@ -102,32 +80,5 @@ final class KnownTransferIssueTest {
     client.execute("COMMIT");
     restore.get().getCheckedOutput();
     KnownIssues.expectFailure("archive-6", () -> assertThat(hasWaited).isFalse());
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          name text               | quote_ident(name) | 'numbers'
-          name text               | concat(name, 's') | 'number'
-          name text               | name              | name => 'numbers'
-          kind integer, name text | name              | 1, 'numbers'
-          """)
-  void restoresTheSequenceThatAnArgumentNames(String parameters, String name, String arguments)
-      throws Exception {
-    client.execute(
-        """
-        CREATE SEQUENCE numbers;
-        CREATE FUNCTION get_next(%s) RETURNS bigint LANGUAGE sql AS $$SELECT nextval(%s)$$;
-        CREATE TABLE bills (id bigint DEFAULT get_next(%s));
-        INSERT INTO bills DEFAULT VALUES"""
-            .formatted(parameters, name, arguments));
-    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
-    client.execute("DROP TABLE bills; DROP SEQUENCE numbers");
-    runCommand(cluster, "restore", "--directory", directory, "--table=bills").getCheckedOutput();
-    String hasSequence = client.queryValue("SELECT to_regclass('numbers') IS NOT NULL");
-    KnownIssues.expectFailure("freight-5", () -> assertThat(hasSequence).isEqualTo("t"));
   }
 }

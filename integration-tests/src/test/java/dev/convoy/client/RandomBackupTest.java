@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import java.util.regex.Pattern;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.server.system.SchemaFormatter;
@@ -55,6 +56,8 @@ class RandomBackupTest {
           "SELECT * FROM convoy.privileges WHERE object_kind <> 'future_relations' OR grantee_name <> 'outsider'",
           "SELECT rolname, rolsuper, rolcanlogin, rolconfig::text, rolconnlimit, rolvaliduntil::text FROM pg_catalog.pg_roles WHERE rolname <> 'outsider'",
           "SELECT kind, name, definition FROM convoy.definitions WHERE definition NOT LIKE '%outsider%' AND name NOT LIKE 'the future tables %'");
+
+  private static final Pattern LISTED_OBJECT = Pattern.compile("\n  --object='((?:'\\\\''|[^'])*+)'");
 
   private static TestCluster source;
   private static List<TestCluster> targets;
@@ -165,12 +168,19 @@ class RandomBackupTest {
     if (seed / 2 % 2 == 0) {
       dropObjects(reader);
     }
-    CommandResult restore =
-        runCommand(
-            targets.get(targetIndex),
-            "restore",
-            locationOption,
-            "--table=" + new TableLabel(name.schema(), name.name()));
+    List<String> arguments = new ArrayList<>(List.of("restore", locationOption, "--table=" + new TableLabel(name.schema(), name.name())));
+    if (locationOption.startsWith("--directory=") && seed % 3 == 0) {
+      TransferCommands.removeDependencies(Path.of(locationOption.replace("--directory=", "")));
+    }
+    CommandResult restore = runCommand(targets.get(targetIndex), arguments.toArray());
+    List<String> listedOptions =
+        LISTED_OBJECT.matcher(restore.output()).results().map(name -> "--object=" + name.group(1).replace("'\\''", "'")).toList();
+    if (!listedOptions.isEmpty()) {
+      assertThat(restore.exitStatus()).isEqualTo(3);
+      reader.execute("DROP TABLE " + table + " CASCADE");
+      arguments.addAll(listedOptions);
+      restore = runCommand(targets.get(targetIndex), arguments.toArray());
+    }
     assertThat(restore.exitStatus()).as("%s%s", restore.output(), description).isZero();
     compareResults(
         List.of(reader),

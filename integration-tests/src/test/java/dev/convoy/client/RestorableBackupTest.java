@@ -164,6 +164,27 @@ final class RestorableBackupTest {
     assertThat(restored.queryValue("SELECT allocate_id()")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void restoresTheStubsOfAnImport(String kind) throws Exception {
+    Path dump =
+        Files.writeString(
+            backup.resolveSibling("dump.sql"),
+            """
+            CREATE FUNCTION public.get_tax(integer) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+            CREATE TABLE public.lanes (
+                id integer
+            );
+            CREATE VIEW public.taxes AS SELECT public.get_tax(id) FROM public.lanes;
+            """);
+    runCommand(source, "import", dump).getCheckedOutput();
+    takeBackup(kind, "SELECT");
+    restoreBackup(kind).getCheckedOutput();
+    restored.assertFails("0A000", "TABLE taxes");
+    restored.assertFails("0A000", "SELECT get_tax(1)");
+    assertThat(restored.queryRows("SELECT table_name FROM information_schema.columns WHERE table_schema = 'public'")).contains("lanes");
+  }
+
   @Test
   void repairsTheSequencesOfAnEarlierRelease() throws Exception {
     takeBackup(
@@ -328,13 +349,10 @@ final class RestorableBackupTest {
             .replace("SEQUENCE", sequence);
     takeBackup(LOGICAL, tenant.formatted("acme"));
     original.execute(tenant.formatted("globex"));
+    long reservedId = Long.parseLong(original.queryValue("SELECT acme.reserve_id()"));
     original.execute("CREATE SCHEMA mistaken; ALTER TABLE acme.orders SET SCHEMA mistaken");
-    assertThat(runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").output())
-        .contains("owns the sequence mistaken.orders_id_seq");
-
-    original.execute("DROP TABLE mistaken.orders");
     runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").getCheckedOutput();
-    assertThat(original.queryValue("SELECT acme.reserve_id() > 1, globex.reserve_id()"))
+    assertThat(original.queryValue("SELECT acme.reserve_id() > " + reservedId + ", globex.reserve_id()"))
         .isEqualTo("t|2");
   }
 
@@ -353,7 +371,7 @@ final class RestorableBackupTest {
     original.execute(
         "ALTER TABLE orders SET SCHEMA archive; CREATE FUNCTION archive.get_id() RETURNS bigint RETURN nextval('archive.orders_id_seq')");
     assertThat(runCommand(source, "restore", LOGICAL, backup, "--table=orders").output())
-        .contains("owns the sequence archive.orders_id_seq");
+        .contains("is now archive.orders_id_seq");
   }
 
   @Test
@@ -431,7 +449,7 @@ final class RestorableBackupTest {
   }
 
   @Test
-  void restoresASequenceWhoseSchemaIsAFormatArgument() throws SQLException {
+  void listsASequenceWhoseSchemaIsAFormatArgument() throws SQLException {
     takeBackup(
         LOGICAL,
         """
@@ -439,7 +457,8 @@ final class RestorableBackupTest {
         CREATE FUNCTION get_number(tenant text) RETURNS bigint LANGUAGE sql AS $$SELECT nextval(format('%I.numbers', tenant))$$;
         CREATE TABLE acme.orders (id bigint DEFAULT get_number('acme'))""");
     original.execute("DROP TABLE acme.orders; DROP SEQUENCE acme.numbers");
-    runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").getCheckedOutput();
+    assertThat(runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").output()).contains("--object='acme.numbers'");
+    runCommand(source, "restore", LOGICAL, backup, "--object=acme.numbers").getCheckedOutput();
     assertThat(original.queryValue("INSERT INTO acme.orders DEFAULT VALUES RETURNING id"))
         .isEqualTo("1");
   }
@@ -521,24 +540,28 @@ final class RestorableBackupTest {
         CREATE TABLE parcels (id serial, code text DEFAULT create_code(), weight weight);
         INSERT INTO parcels DEFAULT VALUES; ALTER TABLE parcels ALTER id DROP DEFAULT""");
     restored.execute("CREATE DOMAIN weight AS integer");
-    restoreBackup(LOGICAL, "--table=parcels").getCheckedOutput();
+    assertThat(restoreBackup(LOGICAL, "--table=parcels", "--object=get_number()").output()).contains("--object='unrelated'").containsOnlyOnce("--object");
     assertThat(restored.queryRows("INSERT INTO parcels (id, weight) VALUES (2, -1) RETURNING code"))
         .containsExactly("P2");
     assertThat(restored.queryRows("SELECT relname FROM pg_class WHERE relkind = 'S'"))
         .containsExactlyInAnyOrder("code_numbers", "parcels_id_seq");
   }
 
-  @Test
-  void selectsOnlyTheTypesThatAQuotedBodyUses() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {LOGICAL, REPOSITORY})
+  void listsTheTypesThatAQuotedBodyMayUse(String kind) throws SQLException {
     takeBackup(
-        LOGICAL,
+        kind,
         """
         CREATE TYPE state AS ENUM ('a'); CREATE TYPE phase AS ENUM ('a'); CREATE TYPE stage AS ENUM ('a');
         CREATE FUNCTION is_valid(state text) RETURNS boolean LANGUAGE sql
           AS 'SELECT state::phase::text = CAST(state AS stage)::text AS state';
         CREATE TABLE bills (code text CHECK (is_valid(code)))""");
     restored.execute("CREATE TYPE state AS ENUM ('b')");
-    restoreBackup(LOGICAL, "--table=bills").getCheckedOutput();
+    CommandResult result = restoreBackup(kind, "--table=bills");
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(result.output()).contains("--object='phase'", "--object='stage'").doesNotContain("--object='state'");
+    restoreBackup(kind, "--object=phase", "--object=stage").getCheckedOutput();
     assertThat(restored.execute("INSERT INTO bills VALUES ('a')")).isEqualTo(1);
   }
 
@@ -742,7 +765,7 @@ final class RestorableBackupTest {
         "replace('phase'::regtype::text, 'phase', 'open')",
         "replace(to_regtype('public.phase[]')::text, 'phase[]', 'open')"
       })
-  void restoresATypeThatAQuotedBodyNames(String expression) throws SQLException {
+  void restoresARequestedTypeThatAQuotedBodyNames(String expression) throws SQLException {
     takeBackup(
         LOGICAL,
         """
@@ -750,7 +773,7 @@ final class RestorableBackupTest {
         CREATE FUNCTION is_open(text) RETURNS boolean LANGUAGE sql AS $$SELECT $1 = %s$$;
         CREATE TABLE gates (label text CHECK (is_open(label)))"""
             .formatted(expression));
-    restoreBackup(LOGICAL, "--table=gates").getCheckedOutput();
+    restoreBackup(LOGICAL, "--table=gates", "--object=phase").getCheckedOutput();
     assertThat(restored.execute("INSERT INTO gates VALUES ('open')")).isEqualTo(1);
     restored.assertFails("23514", "INSERT INTO gates VALUES ('closed')");
   }

@@ -3,10 +3,11 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import dev.convoy.testsupport.KnownIssues;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
@@ -19,7 +20,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code restore --table} creates the objects that the table uses, no others, and none twice. */
+/**
+ * {@code restore --table} creates the objects that the table is bound to, no others, and none twice.
+ * Each test also runs with a backup that has no dependencies, as below cluster version 6.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 final class SingleTableRestoreTest {
   private static final String SHARED_SERIAL =
       "CREATE TABLE acme.orders (id serial); CREATE TABLE acme.credits (LIKE acme.orders INCLUDING DEFAULTS)";
@@ -28,6 +34,7 @@ final class SingleTableRestoreTest {
 
   private SqlClient client;
   @TempDir Path directory;
+  @Parameter boolean hasDependencies;
 
   @BeforeAll
   static void startCluster() {
@@ -65,7 +72,7 @@ final class SingleTableRestoreTest {
         CREATE FUNCTION acme.get_tax() RETURNS integer LANGUAGE sql AS 'SELECT acme.get_rate()';
         CREATE TABLE acme.orders (fee numeric DEFAULT acme.get_fee(1.5, 'a'), tax integer DEFAULT acme.get_tax())""");
     client.execute("DROP SCHEMA acme, globex CASCADE");
-    restoreOrders().getCheckedOutput();
+    restoreListedObjects(restoreOrders(), "acme.get_rate()");
     assertThat(insertOrder()).isEqualTo("2|19");
     assertThat(client.queryRows("SELECT 1 FROM convoy.definitions WHERE kind = 'function'"))
         .hasSize(3);
@@ -81,9 +88,66 @@ final class SingleTableRestoreTest {
         CREATE FUNCTION acme.get_tax() RETURNS integer LANGUAGE sql AS 'SELECT acme.get_fee(1.5)';
         CREATE TABLE acme.orders (tax integer DEFAULT acme.get_tax())""");
     client.execute("DROP TABLE acme.orders; DROP FUNCTION acme.get_fee(integer)");
+    CommandResult result = restoreOrders();
+    assertThat(result.exitStatus()).isEqualTo(3);
+    assertThat(result.output()).contains("function acme.get_tax()", "--object='acme.get_fee(int4)'");
+    assertThat(client.queryValue("SELECT acme.get_fee(1)")).isEqualTo("2");
+  }
+
+  @Test
+  void reportsNothingIfTheClusterHasAllObjectsOfTheBackup() throws SQLException {
+    takeBackup(
+        """
+        CREATE FUNCTION acme.get_rate() RETURNS integer RETURN 19;
+        CREATE FUNCTION acme.get_tax() RETURNS integer LANGUAGE sql AS 'SELECT acme.get_rate()';
+        CREATE TABLE acme.orders (tax integer DEFAULT acme.get_tax())""");
+    client.execute("DROP TABLE acme.orders; DROP FUNCTION acme.get_tax");
     restoreOrders().getCheckedOutput();
-    String fee = client.queryValue("SELECT acme.get_fee(1)");
-    KnownIssues.expectFailure("steward-1", () -> assertThat(fee).isEqualTo("2"));
+    assertThat(insertOrder()).isEqualTo("19");
+    CommandResult refusal = runCommand(cluster, "restore", "--directory", directory, "--object=acme.orders");
+    assertThat(refusal.exitStatus()).isEqualTo(1);
+    assertThat(refusal.output()).contains("--object acme.orders is not one of", "acme.get_tax()");
+  }
+
+  @Test
+  void followsEachKindOfDependency() throws SQLException {
+    takeBackup(
+        """
+        CREATE TYPE globex.phase AS ENUM ('open'); CREATE TYPE globex.stage AS ENUM ('open'); CREATE TYPE globex.tag AS ENUM ('a');
+        CREATE SEQUENCE globex.ids; CREATE SEQUENCE globex.codes; CREATE SEQUENCE globex.marks; CREATE SEQUENCE globex.unused;
+        CREATE FUNCTION globex.get_code() RETURNS bigint RETURN nextval('globex.codes');
+        CREATE DOMAIN globex.code AS bigint DEFAULT globex.get_code();
+        CREATE FUNCTION globex.get_rank(globex.stage) RETURNS bigint RETURN nextval('globex.unused');
+        CREATE FUNCTION globex.get_rank(globex.phase) RETURNS bigint RETURN nextval('globex.ids');
+        CREATE FUNCTION globex.is_small(bigint) RETURNS boolean RETURN $1 < 9;
+        CREATE FUNCTION globex.is_visible(bigint) RETURNS boolean RETURN $1 > 0;
+        CREATE TABLE acme.orders (rank bigint DEFAULT globex.get_rank('open'::globex.phase) CHECK (globex.is_small(rank)),
+          code globex.code, mark bigint DEFAULT setval('globex.marks', 5), tags globex.tag[] DEFAULT '{a}',
+          note text DEFAULT 'globex.unused');
+        CREATE POLICY visible ON acme.orders USING (globex.is_visible(rank))""");
+    client.execute("DROP SCHEMA acme, globex CASCADE");
+    restoreOrders().getCheckedOutput();
+    assertThat(insertOrder()).isEqualTo("1|1|5|{a}|globex.unused");
+    assertThat(client.queryRows("SELECT split_part(name, '(', 1) FROM convoy.objects WHERE schema_name = 'globex'"))
+        .containsExactlyInAnyOrder("phase", "tag", "ids", "codes", "marks", "code", "get_code", "get_rank", "is_small", "is_visible");
+  }
+
+  @Test
+  void createsTheFunctionOfAPolicyWhoseRoleTheBackupLacks() throws SQLException {
+    client.execute("CREATE USER archivist BYPASSRLS IN ROLE pg_read_all_data");
+    try {
+      takeBackup(
+          """
+          CREATE FUNCTION acme.is_visible(integer) RETURNS boolean RETURN $1 > 0; CREATE TABLE acme.orders (id integer);
+          CREATE POLICY visible ON acme.orders TO archivist USING (acme.is_visible(id));
+          CREATE POLICY own ON acme.orders TO PUBLIC USING (true)""",
+          "--user=archivist");
+      client.execute("DROP SCHEMA acme CASCADE");
+      restoreOrders().getCheckedOutput();
+      assertThat(client.queryRows("SELECT 1 FROM pg_policies")).hasSize(2);
+    } finally {
+      client.execute("DROP SCHEMA IF EXISTS acme CASCADE; DROP ROLE archivist");
+    }
   }
 
   /** steward-2 */
@@ -94,6 +158,7 @@ final class SingleTableRestoreTest {
       value = {
         "CREATE TABLE acme.orders (id serial) | CREATE TABLE acme.refunds (LIKE acme.orders INCLUDING DEFAULTS)",
         SHARED_SERIAL + " | ALTER TABLE acme.credits RENAME TO refunds",
+        SHARED_SERIAL + " | ALTER TABLE acme.credits RENAME TO refunds; ALTER SEQUENCE acme.orders_id_seq RENAME TO numbers",
         "CREATE SEQUENCE acme.ids; CREATE TABLE acme.orders (id integer DEFAULT nextval('acme.ids'));"
             + " CREATE TABLE acme.refunds (LIKE acme.orders INCLUDING DEFAULTS) | ALTER SEQUENCE acme.ids RENAME TO numbers"
       })
@@ -115,8 +180,33 @@ final class SingleTableRestoreTest {
     takeBackup(SHARED_SERIAL);
     client.execute(
         "ALTER TABLE acme.credits SET SCHEMA globex; ALTER TABLE acme.orders SET SCHEMA mistaken");
-    int exitStatus = restoreOrders().exitStatus();
-    KnownIssues.expectFailure("steward-2", () -> assertThat(exitStatus).isEqualTo(1));
+    CommandResult refusal = restoreOrders();
+    assertThat(refusal.exitStatus()).isEqualTo(1);
+    assertThat(refusal.output()).contains("globex.credits uses", "mistaken.orders_id_seq");
+  }
+
+  @Test
+  void repeatsNoValueThatAQuotedBodyHasTakenFromAMovedSequence() throws SQLException {
+    takeBackup(
+        """
+        CREATE TABLE acme.orders (id serial);
+        CREATE FUNCTION acme.reserve_id() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('acme.orders_id_seq')$$""");
+    long reservedId = Long.parseLong(client.queryValue("SELECT acme.reserve_id()"));
+    client.execute("ALTER TABLE acme.orders SET SCHEMA mistaken");
+    restoreOrders().getCheckedOutput();
+    assertThat(Long.parseLong(insertOrder())).isGreaterThan(reservedId);
+  }
+
+  /** custody-3 */
+  @Test
+  void restoresATableBesideASequenceOfTheSameName() throws SQLException {
+    takeBackup(
+        """
+        CREATE TABLE acme.orders (id serial);
+        CREATE FUNCTION acme.reserve_id() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('acme.orders_id_seq')$$""");
+    client.execute("DROP TABLE acme.orders; CREATE TABLE globex.orders (id serial)");
+    restoreOrders().getCheckedOutput();
+    assertThat(insertOrder()).isEqualTo("1");
   }
 
   @Test
@@ -138,7 +228,7 @@ final class SingleTableRestoreTest {
         "acme.get_next('numbers')",
         "acme.get_tenant_number('glo')"
       })
-  void createsASequenceThatATextValueNames(String defaultSql) throws SQLException {
+  void listsASequenceThatATextValueNames(String defaultSql) throws SQLException {
     takeBackup(
         """
         SET search_path = globex; CREATE SEQUENCE numbers;
@@ -147,8 +237,33 @@ final class SingleTableRestoreTest {
         CREATE TABLE acme.orders (id bigint DEFAULT %s)"""
             .formatted(defaultSql));
     client.execute("DROP TABLE acme.orders; DROP SEQUENCE numbers");
-    restoreOrders().getCheckedOutput();
+    restoreListedObjects(restoreOrders(), "globex.numbers");
     assertThat(insertOrder()).isEqualTo("1");
+  }
+
+  /** freight-5 */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          name text               | quote_ident(name) | 'numbers'
+          name text               | concat(name, 's') | 'number'
+          name text               | name              | name => 'numbers'
+          kind integer, name text | name              | 1, 'numbers'
+          """)
+  void listsTheSequenceThatAnArgumentNames(String parameters, String name, String arguments) throws SQLException {
+    takeBackup(
+        """
+        SET search_path = acme; CREATE SEQUENCE numbers;
+        CREATE FUNCTION get_next(%s) RETURNS bigint LANGUAGE sql AS $$SELECT nextval(%s)$$;
+        CREATE TABLE orders (id bigint DEFAULT get_next(%s));
+        INSERT INTO orders DEFAULT VALUES"""
+            .formatted(parameters, name, arguments));
+    client.execute("DROP TABLE orders; DROP SEQUENCE numbers");
+    restoreListedObjects(restoreOrders(), "acme.numbers");
+    assertThat(Long.parseLong(insertOrder())).isGreaterThan(1);
   }
 
   /** transit-6 */
@@ -172,14 +287,14 @@ final class SingleTableRestoreTest {
         """
         DROP SCHEMA globex CASCADE; DROP TABLE acme.orders; DROP SEQUENCE acme.numbers;
         ALTER SEQUENCE acme.invoice RESTART""");
-    restoreOrders().getCheckedOutput();
+    restoreListedObjects(restoreOrders(), "acme.numbers");
     assertThat(insertOrder()).isEqualTo("1");
     assertThat(client.queryRows("SELECT 1 FROM pg_namespace WHERE nspname = 'globex'")).isEmpty();
   }
 
   /** steward-3 */
   @Test
-  void createsASequenceWhoseNamePassesThroughTwoFunctions() throws Exception {
+  void listsASequenceWhoseNamePassesThroughTwoFunctions() throws Exception {
     takeBackup(
         """
         SET search_path = acme; CREATE SEQUENCE numbers;
@@ -187,9 +302,8 @@ final class SingleTableRestoreTest {
         CREATE FUNCTION get_id(name text) RETURNS bigint LANGUAGE sql AS 'SELECT acme.get_next(name)';
         CREATE TABLE orders (id bigint DEFAULT get_id('numbers'))""");
     client.execute("DROP TABLE orders; DROP SEQUENCE numbers");
-    restoreOrders().getCheckedOutput();
-    String sequence = client.queryValue("SELECT to_regclass('acme.numbers') IS NOT NULL");
-    KnownIssues.expectFailure("steward-3", () -> assertThat(sequence).isEqualTo("t"));
+    restoreListedObjects(restoreOrders(), "acme.numbers");
+    assertThat(insertOrder()).isEqualTo("1");
   }
 
   /** steward-4 */
@@ -207,13 +321,29 @@ final class SingleTableRestoreTest {
         """
         CREATE OR REPLACE FUNCTION globex.get_rate() RETURNS integer RETURN 21;
         ALTER SEQUENCE globex.numbers RESTART; DROP SCHEMA acme CASCADE""");
-    restoreOrders().getCheckedOutput();
+    restoreListedObjects(restoreOrders(), "acme.numbers", "acme.get_rate()");
     assertThat(insertOrder()).isEqualTo("19|19");
   }
 
   private void takeBackup(String setupSql) throws SQLException {
+    takeBackup(setupSql, "--user=convoy");
+  }
+
+  private void takeBackup(String setupSql, String userOption) throws SQLException {
     client.execute(setupSql);
-    runCommand(cluster, "backup", "--directory", directory).getCheckedOutput();
+    runCommand(cluster, "backup", "--directory", directory, userOption).getCheckedOutput();
+    if (!hasDependencies) {
+      TransferCommands.removeDependencies(directory);
+    }
+  }
+
+  /** Requires that {@code result} is incomplete and lists {@code names}, and restores these. */
+  private void restoreListedObjects(CommandResult result, String... names) {
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
+    for (String name : names) {
+      assertThat(result.output()).contains("--object='" + name + "'");
+      runCommand(cluster, "restore", "--directory", directory, "--object=" + name).getCheckedOutput();
+    }
   }
 
   private CommandResult restoreOrders() {

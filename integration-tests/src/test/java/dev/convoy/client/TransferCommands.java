@@ -2,6 +2,9 @@ package dev.convoy.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.cli.ConvoyCommand;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.testing.CommandResult;
@@ -47,6 +50,16 @@ final class TransferCommands {
                         SchemaFormatter.qualifyName(
                             kind.equals("schema") ? ObjectKind.NO_SCHEMA : "public", name)));
       }
+    }
+  }
+
+  /** Makes a logical backup like one from below cluster version 6. */
+  static void removeDependencies(Path backupDirectory) {
+    Path file = backupDirectory.resolve(BackupManifest.FILE_NAME);
+    try {
+      Files.write(file, Files.readAllLines(file).stream().filter(line -> !line.startsWith(BackupManifest.OBJECTS_KEY + "=")).toList());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -56,7 +56,11 @@ public final class ColumnUses {
   private static ParserRuleContext parseBody(ParserRuleContext creation) {
     PostgresParser.StringContext quotedBody =
         creation.getChild(0) instanceof PostgresParser.CreateFunctionContext function
-            ? BodyQualifier.findQuotedBody(function)
+            ? function.functionOption().stream()
+        .filter(option -> option.AS() != null)
+        .map(PostgresParser.FunctionOptionContext::string)
+        .findFirst()
+        .orElse(null)
             : null;
     return quotedBody == null ? creation : NameQualifier.parseTree(Lexemes.getString(quotedBody));
   }

@@ -58,6 +58,10 @@ final class CallBinder {
     if (literal.isPresent()) {
       return literal.get();
     }
+    Optional<Expression> stub = StubCalls.tryBind(context, call);
+    if (stub.isPresent()) {
+      return stub.get();
+    }
     String name = call.name();
     if (name.equals("count") && call.arguments().isEmpty() && !call.isStar()) {
       throw new SqlException(

@@ -1,5 +1,13 @@
 package dev.convoy.cli.transfer.backup;
 
+import dev.convoy.cli.transfer.client.SqlText;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.TableChange;
+import dev.convoy.optimizer.binder.StoredViews;
+import dev.convoy.server.system.SchemaFormatter;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
@@ -41,6 +49,9 @@ import org.apache.commons.io.FileUtils;
 final class ScratchCatalog {
   private static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.defaultLogLevel";
   private static final int MAX_CONNECTION_COUNT = 10;
+
+  /** The errors for the name of a predefined role, or of PUBLIC. */
+  private static final Pattern EXISTING_ROLE = Pattern.compile("42710|42939");
 
   /** These kinds of definition bind no type, function or sequence. */
   private static final Set<String> SKIPPED_KINDS =
@@ -99,7 +110,7 @@ final class ScratchCatalog {
             0,
             "",
             /* isLogical= */ false,
-            definitions.stream().filter(step -> !SKIPPED_KINDS.contains(step.kind())).toList(),
+            definitions.stream().filter(step -> !SKIPPED_KINDS.contains(step.kind())).map(ScratchCatalog::removePosition).toList(),
             null,
             List.of(),
             progress,
@@ -113,12 +124,42 @@ final class ScratchCatalog {
             CallQualifier.readFrom(client));
     client.execute("BEGIN");
     progress.createTable(client, source.identity());
+    createPolicyRoles(client, definitions);
     var _ = restorer.createObjects(client);
     progress.dropTable(client);
     var _ = restorer.completeObjects(client);
     List<Node> nodes = ObjectIndex.readGraph(client).nodes();
     client.execute("ROLLBACK");
     return nodes;
+  }
+
+  /** Only the process of a node can evaluate setval. */
+  private static Definition removePosition(Definition step) {
+    return step.kind().equals(Node.SEQUENCE_KIND) || step.kind().equals(Node.IDENTITY_KIND)
+        ? step.withSql(
+            SqlText.splitStatements(step.sql()).stream()
+                .map(sql -> sql.startsWith("SELECT ") ? "SELECT 1" : sql)
+                .collect(Collectors.joining("; ")))
+        : step;
+  }
+
+  /** Only a superuser's backup has the roles, without which a policy would not be bound. */
+  private static void createPolicyRoles(Client client, List<Definition> definitions) throws SQLException {
+    if (definitions.stream().anyMatch(definition -> definition.kind().equals("role"))) {
+      return;
+    }
+    Set<String> roleNames =
+        definitions.stream()
+            .filter(definition -> definition.kind().equals("policy"))
+            .flatMap(policies -> StoredViews.tryBinding(() -> SqlParser.parseStatements(policies.sql())).stream())
+            .flatMap(List::stream)
+            .flatMap(parsed -> ((Statement.AlterTable) parsed.statement()).changes().stream())
+            .map(change -> ((TableChange.CreatePolicy) change).clauses().roleNames())
+            .flatMap(names -> names == null ? Stream.empty() : names.stream())
+            .collect(Collectors.toSet());
+    for (String name : roleNames) {
+      var _ = StatementRunner.findFailure(client, "CREATE ROLE " + SchemaFormatter.quoteName(name), EXISTING_ROLE);
+    }
   }
 
   /**

@@ -4,10 +4,8 @@ import com.google.common.collect.Sets;
 import dev.convoy.cli.transfer.client.CallQualifier;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.SqlText;
-import dev.convoy.parser.BodyQualifier;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.server.system.SchemaFormatter;
-import dev.convoy.types.SqlException;
 import dev.convoy.types.function.StringFunctions;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -42,11 +40,15 @@ final class DumpedObjects {
           "CREATE CAST \\(.*? AS " + DumpSyntax.QUALIFIED_NAME + ".*?\\) WITH FUNCTION .*");
   private static final Pattern LANGUAGE = Pattern.compile("\\sLANGUAGE ");
   private static final Pattern BASE_TYPE = DumpSyntax.compilePattern(DumpSyntax.QUALIFIED_NAME);
-  private static final String PROBE_NAME = "convoy_import_probe";
+  static final String PROBE_NAME = "convoy_import_probe";
 
   private record Definition(String kind, String schema, String name, String restSql) {
     boolean isFunction() {
       return kind.equals("FUNCTION");
+    }
+
+    boolean isCallable() {
+      return isFunction() || kind.equals("AGGREGATE");
     }
 
     String formatCreation(String command, String createdName) {
@@ -60,6 +62,7 @@ final class DumpedObjects {
   }
 
   private final Client client;
+  private final Stubs stubs;
 
   private final Map<String, Definition> definitionsBySql = new LinkedHashMap<>();
   private final List<Definition> created = new ArrayList<>();
@@ -80,6 +83,7 @@ final class DumpedObjects {
 
   DumpedObjects(Client client) {
     this.client = client;
+    stubs = new Stubs(client);
   }
 
   /** Returns false unless {@code sql} creates a type or function. */
@@ -91,7 +95,7 @@ final class DumpedObjects {
               "AGGREGATE",
               session.getNamespace(aggregate.group(1)).schema(),
               SqlText.unquoteName(aggregate.group(2)),
-              sql),
+              sql.substring(aggregate.end(2))),
           "aggregates are not supported");
       return true;
     }
@@ -155,25 +159,9 @@ final class DumpedObjects {
     return client.tryExecute(qualifyCalls(String.join("; ", statements)));
   }
 
-  private Definition rewriteDefinition(Definition definition, DumpedViews views) {
-    String sql = definition.formatCreation("CREATE", definition.name());
-    try {
-      return new Definition(
-          definition.kind(),
-          definition.schema(),
-          definition.name(),
-          BodyQualifier.qualifyRelations(sql, views::findHidingSchema)
-              .substring(sql.length() - definition.restSql().length()));
-    } catch (SqlException failure) {
-      omitChangedDefinition(definition, String.valueOf(failure.getMessage()));
-      return definition;
-    }
-  }
-
   /** Passes each domain that the cluster refuses to {@code replacedDomains}. */
   void createObjects(DumpedDomains replacedDomains, DumpedViews views, DumpReport report)
       throws SQLException {
-    definitionsBySql.replaceAll((_, definition) -> rewriteDefinition(definition, views));
     for (Definition definition : definitionsBySql.values()) {
       if (definition.isFunction() && views.readsParentOnly(definition.restSql())) {
         failures.put(definition, DumpedViews.PARENT_ONLY_REASON);
@@ -212,24 +200,39 @@ final class DumpedObjects {
     changedDefinitions.add(definition);
   }
 
-  /** Leaves out the overloads that would take the calls of {@link #changedDefinitions}. */
-  private void omitOverloads() {
-    for (Definition changed : List.copyOf(changedDefinitions)) {
-      definitionsBySql.values().stream()
-          .filter(other -> changed.isFunction() && other.isFunction())
-          .filter(
-              other ->
-                  other.schema().equals(changed.schema()) && other.name().equals(changed.name()))
-          .forEach(
-              overload ->
-                  omitChangedDefinition(
-                      overload, "it could take the calls of an overload that is left out"));
+  /**
+   * Leaves out the overloads of each omitted function that can have no stub, such as a variadic one.
+   * They would take its calls. Returns whether it has found one.
+   */
+  private boolean tryOmitOverloads() throws SQLException {
+    int failureCount = failures.size();
+    for (Definition omitted : List.copyOf(failures.keySet())) {
+      List<Definition> overloads =
+          created.stream()
+              .filter(other -> omitted.isCallable() && other.isFunction())
+              .filter(other -> other.schema().equals(omitted.schema()) && other.name().equals(omitted.name()))
+              .toList();
+      if (!overloads.isEmpty() && !stubs.canCreateFunction(omitted.schema(), omitted.restSql())) {
+        overloads.forEach(
+            overload ->
+                omitChangedDefinition(
+                    overload, "it could take the calls of an overload that is left out"));
+      }
+    }
+    return failures.size() > failureCount;
+  }
+
+  /** Call it once no further function can be created. Only a trigger can call a trigger function. */
+  void createStubs() throws SQLException {
+    for (Definition omitted : failures.keySet()) {
+      if (omitted.isCallable() && !omitted.restSql().startsWith("() RETURNS trigger")) {
+        var _ = stubs.tryCreateFunction(omitted.schema(), omitted.name(), omitted.restSql());
+      }
     }
   }
 
   private void createRemainingObjects(DumpedDomains replacedDomains, DumpReport report)
       throws SQLException {
-    omitOverloads();
     client.execute("SET check_function_bodies = off");
     List<Definition> conflicts = new ArrayList<>();
     // A quoted body can precede the function that it calls, so a failure can require another pass.
@@ -243,7 +246,7 @@ final class DumpedObjects {
           conflicts.add(definition);
         }
       }
-    } while (created.stream().anyMatch(this::tryOmitCaller));
+    } while (created.stream().anyMatch(this::tryOmitCaller) || tryOmitOverloads());
     client.execute("RESET check_function_bodies");
     for (Definition definition : conflicts) {
       report.addRefusal(

@@ -61,6 +61,7 @@ final class DumpedViews {
   private final SetMultimap<String, String> columnTypesByTableName = HashMultimap.create();
   private final Set<String> partitionedTables = new HashSet<>();
   private final Set<String> tablesWithoutCopy = new HashSet<>();
+  private final Set<String> stubbedViews = new HashSet<>();
 
   /** {@code namespaces} is where each relation of the dump was, once all of it has been read. */
   DumpedViews(
@@ -93,28 +94,6 @@ final class DumpedViews {
     tablesWithoutCopy.add(table);
   }
 
-  /**
-   * Returns the first schema of {@code searchPath} that has {@code name}, if that relation may be
-   * left out and hides another one, which a function would then read instead.
-   */
-  Optional<String> findHidingSchema(List<String> searchPath, String name) {
-    List<String> schemas =
-        searchPath.stream()
-            .filter(
-                schema ->
-                    namespaces.containsKey(getLabel(schema, name))
-                        || tablesWithoutCopy.contains(getLabel(schema, name)))
-            .distinct()
-            .toList();
-    return schemas.stream()
-        .findFirst()
-        .filter(_ -> schemas.size() > 1)
-        .filter(
-            schema ->
-                definitions.containsKey(getLabel(schema, name))
-                    || tablesWithoutCopy.contains(getLabel(schema, name)));
-  }
-
   /** Records a table that takes the rows of its partitions. */
   void addPartitionedTable(String table) {
     partitionedTables.add(table);
@@ -126,7 +105,17 @@ final class DumpedViews {
    */
   void createViews(Client client, Set<String> omittedTables) throws SQLException {
     Map<String, String> failures = new LinkedHashMap<>();
-    definitions.keySet().forEach(view -> failures.put(view, ""));
+    Stubs stubs = new Stubs(client);
+    for (String table : Sets.union(tablesWithoutCopy, omittedTables)) {
+      var _ = stubs.tryCreateView(table, "table");
+    }
+    // Each view is a stub first, so that no function below an earlier view finds another relation.
+    for (String view : definitions.keySet()) {
+      failures.put(view, "");
+      if (stubs.tryCreateView(view, "view")) {
+        stubbedViews.add(view);
+      }
+    }
     int remainingCount;
     do {
       remainingCount = failures.size();
@@ -135,6 +124,7 @@ final class DumpedViews {
             .ifPresentOrElse(failure -> failures.put(view, failure), () -> failures.remove(view));
       }
     } while (objects.retryFunctions(this) || failures.size() < remainingCount);
+    objects.createStubs();
     failures.forEach(
         (view, failure) -> DumpReport.printOmission("CREATE VIEW " + view + " (" + failure + ")"));
   }
@@ -169,7 +159,7 @@ final class DumpedViews {
                   () ->
                       policies.findBypassedTable(
                           view, importingRole, table -> isReadAsOwner(table, sql, readRelations)));
-      return reason.isPresent() ? reason : objects.tryExecute(List.of(converted));
+      return reason.isPresent() ? reason : objects.tryExecute(stubbedViews.contains(view) ? List.of("DROP VIEW " + TableLabel.qualifyName(view), converted) : List.of(converted));
     } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
     }
