@@ -174,7 +174,7 @@ class RandomBackupTest {
     }
     CommandResult restore = runCommand(targets.get(targetIndex), arguments.toArray());
     List<String> listedOptions =
-        LISTED_OBJECT.matcher(restore.output()).results().map(name -> "--object=" + name.group(1).replace("'\\''", "'")).toList();
+        LISTED_OBJECT.matcher(restore.output()).results().map(match -> "--object=" + match.group(1).replace("'\\''", "'")).toList();
     if (!listedOptions.isEmpty()) {
       assertThat(restore.exitStatus()).isEqualTo(3);
       reader.execute("DROP TABLE " + table + " CASCADE");

@@ -90,13 +90,19 @@ public final class SegmentWriter {
             ? new PositionIndexWriter(layout, output)
                 .writeIndexes(table, rows, columns, distinctCounts)
             : List.of();
+    List<WholeKeyIndex> wholeKeyIndexes =
+        format == SegmentFormat.SECTIONED
+            ? new PositionIndexWriter(layout, output)
+                .writeWholeKeyIndexes(table, rows, distinctCounts)
+            : List.of();
     new SegmentHeader(
             describeLayout(layout, estimateDecodedBytes(rows), rowIdRanges),
             isConsecutive((LongVector) rows.getVector(valueCount).flatten(), layout),
             columns.toArray(ColumnHeader[]::new),
             inversions,
             summaries,
-            indexes)
+            indexes,
+            wholeKeyIndexes)
         .write(format, output);
   }
 
@@ -119,7 +125,7 @@ public final class SegmentWriter {
     rowIds.reset(rowCount);
     ColumnWriter writer = new ColumnWriter(layout, true, output);
     ColumnHeader[] columns = {
-      writer.writeColumn(rowIds, ColumnWriter.Role.ROW_ID),
+      writer.writeColumn(rowIds, ColumnWriter.Role.VERSION),
       writer.writeColumn(versions, ColumnWriter.Role.VERSION)
     };
     new SegmentHeader(
@@ -131,6 +137,7 @@ public final class SegmentWriter {
             columns,
             List.of(),
             List.of(KeySummary.NONE),
+            List.of(),
             List.of())
         .write(SegmentFormat.SECTIONED, output);
   }
