@@ -3,7 +3,6 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -167,9 +167,7 @@ final class ImportedMeaningTest {
                 ALTER TABLE kept.bills ENABLE ROW LEVEL SECURITY;
                 """)
         .getCheckedOutput();
-    assertThat(
-            listImportedNames("kind LIKE '%view'"))
-        .containsExactly("all_ids");
+    assertThat(listImportedNames("kind LIKE '%view'")).containsExactly("all_ids");
   }
 
   @Test
@@ -204,9 +202,7 @@ final class ImportedMeaningTest {
         ALTER TABLE kept.bills ENABLE ROW LEVEL SECURITY;
         """);
     assertThat(result.exitStatus()).isEqualTo(3);
-    assertThat(
-            listImportedNames("kind IN ('function', 'policy')"))
-        .isEmpty();
+    assertThat(listImportedNames("kind IN ('function', 'policy')")).isEmpty();
   }
 
   @Test
@@ -224,8 +220,7 @@ final class ImportedMeaningTest {
         """)
             .getCheckedOutput();
     assertThat(output).contains("the owners of all objects", "bypass the row security");
-    assertThat(listImportedNames("kind = 'view'"))
-        .containsExactly("own_bills");
+    assertThat(listImportedNames("kind = 'view'")).containsExactly("own_bills");
   }
 
   @Test
@@ -310,7 +305,8 @@ final class ImportedMeaningTest {
       client.assertFails("0A000", "SELECT kept.count_items()");
       assertThat(client.queryValue("TABLE kept.current_fee")).isEqualTo("21");
       client.execute("SET search_path = kept, hidden");
-      assertThat(client.assertFails("0A000", "SELECT get_any_rate()")).contains("left out the view kept.rates");
+      assertThat(client.assertFails("0A000", "SELECT get_any_rate()"))
+          .contains("left out the view kept.rates");
       client.assertFails("0A000", "SELECT 1 FROM rates WHERE false");
       client.execute("DROP VIEW rates; CREATE VIEW rates AS SELECT 1 AS rate");
       assertThat(client.queryValue("SELECT get_any_rate()")).isEqualTo("1");
@@ -378,8 +374,7 @@ final class ImportedMeaningTest {
                 ALTER TABLE ONLY kept.bills ADD CONSTRAINT same_bill FOREIGN KEY (id) REFERENCES kept.bills(id);
                 """)
         .getCheckedOutput();
-    assertThat(
-            listImportedNames("kind IN ('function', 'check')"))
+    assertThat(listImportedNames("kind IN ('function', 'check')"))
         .containsExactlyInAnyOrder("add_tax(numeric)", "bills");
     assertThat(client.queryValue("SELECT kept.add_tax(1)")).isEqualTo("1.5");
     client.assertFails("0A000", "SELECT round(1.5::float8, 1)");
@@ -422,8 +417,7 @@ final class ImportedMeaningTest {
             "--omit-generated-columns");
     assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
     assertThat(result.output()).contains("hides all of its rows", "kept.bills.is_open: DEFAULT");
-    assertThat(
-            listImportedNames("kind IN ('function', 'view')"))
+    assertThat(listImportedNames("kind IN ('function', 'view')"))
         .containsExactlyInAnyOrder("count_users()", "user_count");
     assertThat(client.queryValue("SELECT count(*) FROM pg_policies WHERE schemaname = 'kept'"))
         .isEqualTo("0");
@@ -524,16 +518,20 @@ final class ImportedMeaningTest {
             """)
         .getCheckedOutput();
     for (String name : List.of("get_fee", "get_tax", "get_host", "get_sum", "get_median")) {
-      assertThat(client.assertFails("0A000", "SELECT kept." + name + "(1)")).contains("left out the function kept." + name);
+      assertThat(client.assertFails("0A000", "SELECT kept." + name + "(1)"))
+          .contains("left out the function kept." + name);
     }
-    assertThat(client.queryRows("SELECT kept.get_fee(1.5), kept.get_tax(1.5)")).containsExactly("2|2");
+    assertThat(client.queryRows("SELECT kept.get_fee(1.5), kept.get_tax(1.5)"))
+        .containsExactly("2|2");
     client.execute("CREATE OR REPLACE FUNCTION kept.get_tax(integer) RETURNS numeric RETURN 1");
     assertThat(client.queryValue("SELECT kept.get_tax(1)")).isEqualTo("1");
   }
 
   /** Returns the definitions in the schema kept that satisfy {@code condition} and are no stubs. */
   private List<String> listImportedNames(String condition) throws SQLException {
-    return client.queryRows("SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND definition NOT LIKE '%convoy_stub(%' AND " + condition);
+    return client.queryRows(
+        "SELECT name FROM convoy.definitions WHERE schema_name = 'kept' AND definition NOT LIKE '%convoy_stub(%' AND "
+            + condition);
   }
 
   private CommandResult importDump(String dump, String... options) throws IOException {

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import java.util.regex.Pattern;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.server.system.SchemaFormatter;
@@ -19,6 +18,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterAll;
@@ -57,7 +57,8 @@ class RandomBackupTest {
           "SELECT rolname, rolsuper, rolcanlogin, rolconfig::text, rolconnlimit, rolvaliduntil::text FROM pg_catalog.pg_roles WHERE rolname <> 'outsider'",
           "SELECT kind, name, definition FROM convoy.definitions WHERE definition NOT LIKE '%outsider%' AND name NOT LIKE 'the future tables %'");
 
-  private static final Pattern LISTED_OBJECT = Pattern.compile("\n  --object='((?:'\\\\''|[^'])*+)'");
+  private static final Pattern LISTED_OBJECT =
+      Pattern.compile("\n  --object='((?:'\\\\''|[^'])*+)'");
 
   private static TestCluster source;
   private static List<TestCluster> targets;
@@ -168,13 +169,22 @@ class RandomBackupTest {
     if (seed / 2 % 2 == 0) {
       dropObjects(reader);
     }
-    List<String> arguments = new ArrayList<>(List.of("restore", locationOption, "--table=" + new TableLabel(name.schema(), name.name())));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "restore",
+                locationOption,
+                "--table=" + new TableLabel(name.schema(), name.name())));
     if (locationOption.startsWith("--directory=") && seed % 3 == 0) {
       TransferCommands.removeDependencies(Path.of(locationOption.replace("--directory=", "")));
     }
     CommandResult restore = runCommand(targets.get(targetIndex), arguments.toArray());
     List<String> listedOptions =
-        LISTED_OBJECT.matcher(restore.output()).results().map(match -> "--object=" + match.group(1).replace("'\\''", "'")).toList();
+        LISTED_OBJECT
+            .matcher(restore.output())
+            .results()
+            .map(match -> "--object=" + match.group(1).replace("'\\''", "'"))
+            .toList();
     if (!listedOptions.isEmpty()) {
       assertThat(restore.exitStatus()).isEqualTo(3);
       reader.execute("DROP TABLE " + table + " CASCADE");

@@ -182,7 +182,10 @@ final class RestorableBackupTest {
     restoreBackup(kind).getCheckedOutput();
     restored.assertFails("0A000", "TABLE taxes");
     restored.assertFails("0A000", "SELECT get_tax(1)");
-    assertThat(restored.queryRows("SELECT table_name FROM information_schema.columns WHERE table_schema = 'public'")).contains("lanes");
+    assertThat(
+            restored.queryRows(
+                "SELECT table_name FROM information_schema.columns WHERE table_schema = 'public'"))
+        .contains("lanes");
   }
 
   @Test
@@ -352,7 +355,9 @@ final class RestorableBackupTest {
     long reservedId = Long.parseLong(original.queryValue("SELECT acme.reserve_id()"));
     original.execute("CREATE SCHEMA mistaken; ALTER TABLE acme.orders SET SCHEMA mistaken");
     runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").getCheckedOutput();
-    assertThat(original.queryValue("SELECT acme.reserve_id() > " + reservedId + ", globex.reserve_id()"))
+    assertThat(
+            original.queryValue(
+                "SELECT acme.reserve_id() > " + reservedId + ", globex.reserve_id()"))
         .isEqualTo("t|2");
   }
 
@@ -457,7 +462,8 @@ final class RestorableBackupTest {
         CREATE FUNCTION get_number(tenant text) RETURNS bigint LANGUAGE sql AS $$SELECT nextval(format('%I.numbers', tenant))$$;
         CREATE TABLE acme.orders (id bigint DEFAULT get_number('acme'))""");
     original.execute("DROP TABLE acme.orders; DROP SEQUENCE acme.numbers");
-    assertThat(runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").output()).contains("--object='acme.numbers'");
+    assertThat(runCommand(source, "restore", LOGICAL, backup, "--table=acme.orders").output())
+        .contains("--object='acme.numbers'");
     runCommand(source, "restore", LOGICAL, backup, "--object=acme.numbers").getCheckedOutput();
     assertThat(original.queryValue("INSERT INTO acme.orders DEFAULT VALUES RETURNING id"))
         .isEqualTo("1");
@@ -540,7 +546,9 @@ final class RestorableBackupTest {
         CREATE TABLE parcels (id serial, code text DEFAULT create_code(), weight weight);
         INSERT INTO parcels DEFAULT VALUES; ALTER TABLE parcels ALTER id DROP DEFAULT""");
     restored.execute("CREATE DOMAIN weight AS integer");
-    assertThat(restoreBackup(LOGICAL, "--table=parcels", "--object=get_number()").output()).contains("--object='unrelated'").containsOnlyOnce("--object");
+    assertThat(restoreBackup(LOGICAL, "--table=parcels", "--object=get_number()").output())
+        .contains("--object='unrelated'")
+        .containsOnlyOnce("--object");
     assertThat(restored.queryRows("INSERT INTO parcels (id, weight) VALUES (2, -1) RETURNING code"))
         .containsExactly("P2");
     assertThat(restored.queryRows("SELECT relname FROM pg_class WHERE relkind = 'S'"))
@@ -560,7 +568,9 @@ final class RestorableBackupTest {
     restored.execute("CREATE TYPE state AS ENUM ('b')");
     CommandResult result = restoreBackup(kind, "--table=bills");
     assertThat(result.exitStatus()).isEqualTo(3);
-    assertThat(result.output()).contains("--object='phase'", "--object='stage'").doesNotContain("--object='state'");
+    assertThat(result.output())
+        .contains("--object='phase'", "--object='stage'")
+        .doesNotContain("--object='state'");
     restoreBackup(kind, "--object=phase", "--object=stage").getCheckedOutput();
     assertThat(restored.execute("INSERT INTO bills VALUES ('a')")).isEqualTo(1);
   }

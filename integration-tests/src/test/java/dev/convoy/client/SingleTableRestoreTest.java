@@ -3,8 +3,6 @@ package dev.convoy.client;
 import static dev.convoy.client.TransferCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
@@ -16,13 +14,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * {@code restore --table} creates the objects that the table is bound to, no others, and none twice.
- * Each test also runs with a backup that has no dependencies, as below cluster version 6.
+ * {@code restore --table} creates the objects that the table is bound to, no others, and none
+ * twice. Each test also runs with a backup that has no dependencies, as below cluster version 6.
  */
 @ParameterizedClass
 @ValueSource(booleans = {true, false})
@@ -90,7 +90,8 @@ final class SingleTableRestoreTest {
     client.execute("DROP TABLE acme.orders; DROP FUNCTION acme.get_fee(integer)");
     CommandResult result = restoreOrders();
     assertThat(result.exitStatus()).isEqualTo(3);
-    assertThat(result.output()).contains("function acme.get_tax()", "--object='acme.get_fee(int4)'");
+    assertThat(result.output())
+        .contains("function acme.get_tax()", "--object='acme.get_fee(int4)'");
     assertThat(client.queryValue("SELECT acme.get_fee(1)")).isEqualTo("2");
   }
 
@@ -104,7 +105,8 @@ final class SingleTableRestoreTest {
     client.execute("DROP TABLE acme.orders; DROP FUNCTION acme.get_tax");
     restoreOrders().getCheckedOutput();
     assertThat(insertOrder()).isEqualTo("19");
-    CommandResult refusal = runCommand(cluster, "restore", "--directory", directory, "--object=acme.orders");
+    CommandResult refusal =
+        runCommand(cluster, "restore", "--directory", directory, "--object=acme.orders");
     assertThat(refusal.exitStatus()).isEqualTo(1);
     assertThat(refusal.output()).contains("--object acme.orders is not one of", "acme.get_tax()");
   }
@@ -128,8 +130,20 @@ final class SingleTableRestoreTest {
     client.execute("DROP SCHEMA acme, globex CASCADE");
     restoreOrders().getCheckedOutput();
     assertThat(insertOrder()).isEqualTo("1|1|5|{a}|globex.unused");
-    assertThat(client.queryRows("SELECT split_part(name, '(', 1) FROM convoy.objects WHERE schema_name = 'globex'"))
-        .containsExactlyInAnyOrder("phase", "tag", "ids", "codes", "marks", "code", "get_code", "get_rank", "is_small", "is_visible");
+    assertThat(
+            client.queryRows(
+                "SELECT split_part(name, '(', 1) FROM convoy.objects WHERE schema_name = 'globex'"))
+        .containsExactlyInAnyOrder(
+            "phase",
+            "tag",
+            "ids",
+            "codes",
+            "marks",
+            "code",
+            "get_code",
+            "get_rank",
+            "is_small",
+            "is_visible");
   }
 
   @Test
@@ -158,7 +172,8 @@ final class SingleTableRestoreTest {
       value = {
         "CREATE TABLE acme.orders (id serial) | CREATE TABLE acme.refunds (LIKE acme.orders INCLUDING DEFAULTS)",
         SHARED_SERIAL + " | ALTER TABLE acme.credits RENAME TO refunds",
-        SHARED_SERIAL + " | ALTER TABLE acme.credits RENAME TO refunds; ALTER SEQUENCE acme.orders_id_seq RENAME TO numbers",
+        SHARED_SERIAL
+            + " | ALTER TABLE acme.credits RENAME TO refunds; ALTER SEQUENCE acme.orders_id_seq RENAME TO numbers",
         "CREATE SEQUENCE acme.ids; CREATE TABLE acme.orders (id integer DEFAULT nextval('acme.ids'));"
             + " CREATE TABLE acme.refunds (LIKE acme.orders INCLUDING DEFAULTS) | ALTER SEQUENCE acme.ids RENAME TO numbers"
       })
@@ -253,7 +268,8 @@ final class SingleTableRestoreTest {
           name text               | name              | name => 'numbers'
           kind integer, name text | name              | 1, 'numbers'
           """)
-  void listsTheSequenceThatAnArgumentNames(String parameters, String name, String arguments) throws SQLException {
+  void listsTheSequenceThatAnArgumentNames(String parameters, String name, String arguments)
+      throws SQLException {
     takeBackup(
         """
         SET search_path = acme; CREATE SEQUENCE numbers;
@@ -342,7 +358,8 @@ final class SingleTableRestoreTest {
     assertThat(result.exitStatus()).as(result.output()).isEqualTo(3);
     for (String name : names) {
       assertThat(result.output()).contains("--object='" + name + "'");
-      runCommand(cluster, "restore", "--directory", directory, "--object=" + name).getCheckedOutput();
+      runCommand(cluster, "restore", "--directory", directory, "--object=" + name)
+          .getCheckedOutput();
     }
   }
 

@@ -2,10 +2,8 @@ package dev.convoy.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.cli.ConvoyCommand;
+import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.ReferenceServer;
@@ -16,6 +14,8 @@ import dev.convoy.types.ObjectKind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.ZoneId;
@@ -57,7 +57,11 @@ final class TransferCommands {
   static void removeDependencies(Path backupDirectory) {
     Path file = backupDirectory.resolve(BackupManifest.FILE_NAME);
     try {
-      Files.write(file, Files.readAllLines(file).stream().filter(line -> !line.startsWith(BackupManifest.OBJECTS_KEY + "=")).toList());
+      Files.write(
+          file,
+          Files.readAllLines(file).stream()
+              .filter(line -> !line.startsWith(BackupManifest.OBJECTS_KEY + "="))
+              .toList());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

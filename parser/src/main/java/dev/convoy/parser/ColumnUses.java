@@ -57,10 +57,10 @@ public final class ColumnUses {
     PostgresParser.StringContext quotedBody =
         creation.getChild(0) instanceof PostgresParser.CreateFunctionContext function
             ? function.functionOption().stream()
-        .filter(option -> option.AS() != null)
-        .map(PostgresParser.FunctionOptionContext::string)
-        .findFirst()
-        .orElse(null)
+                .filter(option -> option.AS() != null)
+                .map(PostgresParser.FunctionOptionContext::string)
+                .findFirst()
+                .orElse(null)
             : null;
     return quotedBody == null ? creation : NameQualifier.parseTree(Lexemes.getString(quotedBody));
   }

@@ -81,7 +81,11 @@ public final class BackupMigration {
       definitions.addAll(ViewOwners.listUnknownOwners(definitions));
     }
     return new BackupManifest(
-        manifest.snapshotId(), manifest.snapshotVersion(), definitions, manifest.objects(), manifest.parts());
+        manifest.snapshotId(),
+        manifest.snapshotVersion(),
+        definitions,
+        manifest.objects(),
+        manifest.parts());
   }
 
   /** An upgraded cluster keeps the definitions of earlier releases, so any backup can have them. */

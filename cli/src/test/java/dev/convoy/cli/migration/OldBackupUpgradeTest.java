@@ -20,7 +20,11 @@ final class OldBackupUpgradeTest {
     String grant = "ALTER DEFAULT PRIVILEGES FOR ROLE \"ann\" %sGRANT SELECT ON TABLES TO \"bob\"";
     String grants = grant + "; " + grant;
     new BackupManifest(
-            0, 1, List.of(new Definition("configuration", "", grants.formatted("", ""))), null, List.of())
+            0,
+            1,
+            List.of(new Definition("configuration", "", grants.formatted("", ""))),
+            null,
+            List.of())
         .store(file);
     Files.writeString(
         file,

@@ -159,6 +159,10 @@ record BackupCoordinator(
     Map<String, String> directories =
         OidTranslation.encodeDirectories(
             sources, kind -> catalogReader.get().getDirectory(snapshot, kind));
-    return new BackupCatalog(definitions, sources, directories.isEmpty() ? null : directories, catalogReader.get().createObjectGraph(snapshot));
+    return new BackupCatalog(
+        definitions,
+        sources,
+        directories.isEmpty() ? null : directories,
+        catalogReader.get().createObjectGraph(snapshot));
   }
 }

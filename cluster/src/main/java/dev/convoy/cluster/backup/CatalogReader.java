@@ -1,8 +1,8 @@
 package dev.convoy.cluster.backup;
 
-import dev.convoy.repository.ObjectGraph;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.repository.BackupCatalog;
+import dev.convoy.repository.ObjectGraph;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ObjectDirectory;
 import java.util.List;

@@ -18,8 +18,8 @@ import java.util.regex.Pattern;
 
 /**
  * The objects to which the binder has bound one stored definition. As in PostgreSQL, they exclude
- * what is looked up by name at each call: the names of a quoted body, and a sequence whose name is a
- * text value.
+ * what is looked up by name at each call: the names of a quoted body, and a sequence whose name is
+ * a text value.
  */
 public final class BoundReferences {
   /** Only a text with a match is parsed. */

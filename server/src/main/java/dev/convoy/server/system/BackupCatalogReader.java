@@ -1,9 +1,9 @@
 package dev.convoy.server.system;
 
-import dev.convoy.repository.ObjectGraph;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.backup.CatalogReader;
 import dev.convoy.repository.BackupCatalog;
+import dev.convoy.repository.ObjectGraph;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.ObjectDirectory;
 import java.util.List;

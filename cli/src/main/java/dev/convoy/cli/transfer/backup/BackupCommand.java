@@ -111,7 +111,11 @@ public final class BackupCommand implements Callable<Integer> {
                                   : copyPart(client, parts[index]))
               .toList());
       new BackupManifest(
-              plan.snapshotId(), plan.snapshotVersion(), plan.definitions(), plan.objects(), List.of(parts))
+              plan.snapshotId(),
+              plan.snapshotVersion(),
+              plan.definitions(),
+              plan.objects(),
+              List.of(parts))
           .store(directory.resolve(BackupManifest.FILE_NAME));
       if (isShared) {
         // The first connection has been idle, and its node may have restarted.
@@ -230,7 +234,8 @@ public final class BackupCommand implements Callable<Integer> {
     if (!client.isSuperuser()) {
       definitions.addAll(ViewOwners.listOwnerDefinitions(client, definitions));
     }
-    return storePlan(new BackupManifest(snapshotId, version, definitions, ObjectIndex.readGraph(client), parts));
+    return storePlan(
+        new BackupManifest(snapshotId, version, definitions, ObjectIndex.readGraph(client), parts));
   }
 
   /**

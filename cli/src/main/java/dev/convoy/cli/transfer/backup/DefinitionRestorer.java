@@ -8,8 +8,6 @@ import static dev.convoy.cli.transfer.backup.StatementRunner.INVALID_DEFINITION;
 import static dev.convoy.cli.transfer.backup.StatementRunner.findFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.convoy.repository.ObjectGraph;
-import dev.convoy.cli.transfer.client.SequenceAdvancer;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import dev.convoy.cli.migration.BackupMigration;
@@ -17,6 +15,7 @@ import dev.convoy.cli.migration.SequenceUpgrade;
 import dev.convoy.cli.transfer.backup.RestoreProgress.EntryKind;
 import dev.convoy.cli.transfer.client.CallQualifier;
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.SequenceAdvancer;
 import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
@@ -24,6 +23,7 @@ import dev.convoy.cli.transfer.manifest.TableDefinition;
 import dev.convoy.cli.transfer.manifest.ViewOwners;
 import dev.convoy.plan.catalog.SchemaNames;
 import dev.convoy.repository.BackupCatalog;
+import dev.convoy.repository.ObjectGraph;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -97,7 +97,10 @@ final class DefinitionRestorer {
   private final Set<String> earlyChecks = new HashSet<>();
 
   DefinitionRestorer(
-      RestoreSource source, DefinitionSelector selector, boolean isSuperuser, CallQualifier qualifier) {
+      RestoreSource source,
+      DefinitionSelector selector,
+      boolean isSuperuser,
+      CallQualifier qualifier) {
 
     this.qualifier = qualifier;
     definitions =
@@ -175,14 +178,17 @@ final class DefinitionRestorer {
     if (selectedLabels.isEmpty()) {
       return;
     }
-    SharedSequences sequences = new SharedSequences(selector, new ObjectIndex(ObjectIndex.readGraph(client)));
+    SharedSequences sequences =
+        new SharedSequences(selector, new ObjectIndex(ObjectIndex.readGraph(client)));
     sequences.requireOriginalNames();
     Set<String> reusableLabels = new HashSet<>();
     for (ObjectGraph.Node node : selector.listSelectedNodes()) {
       if (selector.isShared(node) || sequences.isReleased(node)) {
         reusableLabels.add(ObjectIndex.getLabel(node));
       }
-      predecessorsByLabel.put(ObjectIndex.getLabel(node), sequences.listPredecessors(node).stream().map(ObjectIndex::getLabel).toList());
+      predecessorsByLabel.put(
+          ObjectIndex.getLabel(node),
+          sequences.listPredecessors(node).stream().map(ObjectIndex::getLabel).toList());
     }
     for (Definition object : definitions) {
       if (ObjectIndex.isSharedKind(object.kind())
@@ -198,11 +204,16 @@ final class DefinitionRestorer {
     for (Map.Entry<String, List<String>> copy : predecessorsByLabel.entrySet()) {
       for (String label : copy.getValue()) {
         String name = TableLabel.qualifyName(label);
-        Optional<String> failure = findFailure(client, "SELECT last_value FROM " + name, INVALID_OR_DENIED);
+        Optional<String> failure =
+            findFailure(client, "SELECT last_value FROM " + name, INVALID_OR_DENIED);
         if (failure.isPresent()) {
-          addOmission("the position of sequence %s, whose values %s may repeat".formatted(label, copy.getKey()), failure.get());
+          addOmission(
+              "the position of sequence %s, whose values %s may repeat"
+                  .formatted(label, copy.getKey()),
+              failure.get());
         } else {
-          advancer.advanceSequence(TableLabel.qualifyName(copy.getKey()), advancer.readPosition(name));
+          advancer.advanceSequence(
+              TableLabel.qualifyName(copy.getKey()), advancer.readPosition(name));
         }
       }
     }
@@ -229,7 +240,10 @@ final class DefinitionRestorer {
   /** Such a step must follow the one that gives the table the owner of the sequence. */
   private boolean ownsReusedSequence(Definition step) {
     return step.kind().equals("serial")
-        && reusedLabels.stream().anyMatch(label -> step.sql().startsWith("ALTER SEQUENCE " + TableLabel.qualifyName(label) + " "));
+        && reusedLabels.stream()
+            .anyMatch(
+                label ->
+                    step.sql().startsWith("ALTER SEQUENCE " + TableLabel.qualifyName(label) + " "));
   }
 
   /** A load skips a domain check that calls an invalid function, but a validation would fail. */
@@ -274,9 +288,7 @@ final class DefinitionRestorer {
           .anyMatch(label -> TableLabel.parse(label).schema().equals(step.table()));
     }
     return selectedLabels.isEmpty()
-        || RestoreSteps.findConfiguredSchema(step)
-            .filter(createdSchemas::contains)
-            .isPresent()
+        || RestoreSteps.findConfiguredSchema(step).filter(createdSchemas::contains).isPresent()
         || (selectedLabels.contains(step.table()) && !reusedLabels.contains(step.table()));
   }
 

@@ -100,7 +100,7 @@ final class RepositoryRestore {
           "%x_%d_%d".formatted(backup.clusterId(), backup.version(), backup.timeMillis()),
           /* isLogical= */ false,
           BackupMigration.upgradeDefinitions(definitions),
- catalog.objects(),
+          catalog.objects(),
           catalog.tables().stream().map(RepositoryRestore::formatLabel).toList(),
           new RestoreProgress(progressTable),
           resumedNumber.isPresent(),

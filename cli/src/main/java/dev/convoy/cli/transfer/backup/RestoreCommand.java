@@ -1,15 +1,15 @@
 package dev.convoy.cli.transfer.backup;
 
-import dev.convoy.types.ImmutableLists;
-import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.backup.RestoreProgress.EntryKind;
 import dev.convoy.cli.transfer.client.CallQualifier;
 import dev.convoy.cli.transfer.client.Client;
 import dev.convoy.cli.transfer.client.ParallelLoader;
 import dev.convoy.cli.transfer.client.TableLabel;
+import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.cluster.access.Role;
 import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.ImmutableLists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -56,7 +56,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--resume",
-      description = "Continue an interrupted restore that had the same --table and --object options.")
+      description =
+          "Continue an interrupted restore that had the same --table and --object options.")
   private boolean isResumed;
 
   @Mixin private RepositoryRestore repository = new RepositoryRestore();
@@ -88,7 +89,8 @@ public final class RestoreCommand implements Callable<Integer> {
     for (String name : objectNames) {
       if (!sharedLabels.contains(name)) {
         throw new IllegalArgumentException(
-            "--object %s is not one of the backup's types, sequences and functions %s".formatted(name, sharedLabels));
+            "--object %s is not one of the backup's types, sequences and functions %s"
+                .formatted(name, sharedLabels));
       }
     }
     return restoreSource(source, createSelector(source));
@@ -99,12 +101,15 @@ public final class RestoreCommand implements Callable<Integer> {
     return ImmutableLists.concatenate(tableNames, objectNames);
   }
 
-  private DefinitionSelector createSelector(RestoreSource source) throws IOException, SQLException, InterruptedException {
+  private DefinitionSelector createSelector(RestoreSource source)
+      throws IOException, SQLException, InterruptedException {
     if (listSelectedNames().isEmpty()) {
       return DefinitionSelector.selectAll();
     }
     return new DefinitionSelector(
-        source.objects() != null ? source.objects() : ScratchCatalog.deriveGraph(source.definitions()),
+        source.objects() != null
+            ? source.objects()
+            : ScratchCatalog.deriveGraph(source.definitions()),
         listSelectedNames());
   }
 
@@ -141,7 +146,9 @@ public final class RestoreCommand implements Callable<Integer> {
               source, selector, client.isSuperuser(), CallQualifier.readFrom(client));
       labels = createTables(client, source, definitions);
     }
-    List<String> omissions = new ArrayList<>(tableNames.isEmpty() && !objectNames.isEmpty() ? List.of() : loadRows(source, labels));
+    List<String> omissions =
+        new ArrayList<>(
+            tableNames.isEmpty() && !objectNames.isEmpty() ? List.of() : loadRows(source, labels));
     try (Client client = openClient(0)) {
       omissions.addAll(progressTable.readEntries(client, EntryKind.OMISSION));
       client.execute("BEGIN");

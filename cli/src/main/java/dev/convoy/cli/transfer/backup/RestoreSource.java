@@ -1,12 +1,12 @@
 package dev.convoy.cli.transfer.backup;
 
-import dev.convoy.repository.ObjectGraph;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.cli.transfer.manifest.BackupManifest;
+import dev.convoy.repository.ObjectGraph;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup that is ready to be restored.

@@ -1,22 +1,19 @@
 package dev.convoy.cli.transfer.backup;
 
-import dev.convoy.cli.transfer.client.SqlText;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import dev.convoy.parser.SqlParser;
-import dev.convoy.parser.syntax.Statement;
-import dev.convoy.parser.syntax.TableChange;
-import dev.convoy.optimizer.binder.StoredViews;
-import dev.convoy.server.system.SchemaFormatter;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import dev.convoy.cli.transfer.client.CallQualifier;
 import dev.convoy.cli.transfer.client.Client;
+import dev.convoy.cli.transfer.client.SqlText;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.cli.transfer.manifest.BackupManifest.Definition;
 import dev.convoy.cli.transfer.manifest.ViewOwners;
 import dev.convoy.cluster.access.Role;
+import dev.convoy.optimizer.binder.StoredViews;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.repository.ObjectGraph;
 import dev.convoy.repository.ObjectGraph.Node;
 import dev.convoy.runtime.NodeResources;
@@ -24,6 +21,7 @@ import dev.convoy.server.protocol.SqlListener;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.session.InternalSession;
 import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.server.warmup.ScratchCluster;
 import dev.convoy.types.ImmutableLists;
 import java.io.Closeable;
@@ -38,13 +36,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
 /**
- * Derives the {@link ObjectGraph} that a backup from below cluster version 6 lacks, by restoring its
- * definitions into an empty cluster within this process. The target cluster could not bind them,
- * since it has other objects of the same names.
+ * Derives the {@link ObjectGraph} that a backup from below cluster version 6 lacks, by restoring
+ * its definitions into an empty cluster within this process. The target cluster could not bind
+ * them, since it has other objects of the same names.
  */
 final class ScratchCatalog {
   private static final String LOG_LEVEL_PROPERTY = "org.slf4j.simpleLogger.defaultLogLevel";
@@ -110,7 +110,10 @@ final class ScratchCatalog {
             0,
             "",
             /* isLogical= */ false,
-            definitions.stream().filter(step -> !SKIPPED_KINDS.contains(step.kind())).map(ScratchCatalog::removePosition).toList(),
+            definitions.stream()
+                .filter(step -> !SKIPPED_KINDS.contains(step.kind()))
+                .map(ScratchCatalog::removePosition)
+                .toList(),
             null,
             List.of(),
             progress,
@@ -144,21 +147,27 @@ final class ScratchCatalog {
   }
 
   /** Only a superuser's backup has the roles, without which a policy would not be bound. */
-  private static void createPolicyRoles(Client client, List<Definition> definitions) throws SQLException {
+  private static void createPolicyRoles(Client client, List<Definition> definitions)
+      throws SQLException {
     if (definitions.stream().anyMatch(definition -> definition.kind().equals("role"))) {
       return;
     }
     Set<String> roleNames =
         definitions.stream()
             .filter(definition -> definition.kind().equals("policy"))
-            .flatMap(policies -> StoredViews.tryBinding(() -> SqlParser.parseStatements(policies.sql())).stream())
+            .flatMap(
+                policies ->
+                    StoredViews.tryBinding(() -> SqlParser.parseStatements(policies.sql()))
+                        .stream())
             .flatMap(List::stream)
             .flatMap(parsed -> ((Statement.AlterTable) parsed.statement()).changes().stream())
             .map(change -> ((TableChange.CreatePolicy) change).clauses().roleNames())
             .flatMap(names -> names == null ? Stream.empty() : names.stream())
             .collect(Collectors.toSet());
     for (String name : roleNames) {
-      var _ = StatementRunner.findFailure(client, "CREATE ROLE " + SchemaFormatter.quoteName(name), EXISTING_ROLE);
+      var _ =
+          StatementRunner.findFailure(
+              client, "CREATE ROLE " + SchemaFormatter.quoteName(name), EXISTING_ROLE);
     }
   }
 
@@ -196,7 +205,8 @@ final class ScratchCatalog {
 
   /**
    * A type or function that this release refuses has no users in the scratch catalog. It must still
-   * be selected, so that the restore leaves out its users instead of binding them to another object.
+   * be selected, so that the restore leaves out its users instead of binding them to another
+   * object.
    */
   private static List<Node> addRefusedObjects(List<Node> nodes, List<Definition> definitions) {
     Set<String> labels = nodes.stream().map(ObjectIndex::getLabel).collect(Collectors.toSet());

@@ -126,12 +126,14 @@ record SharedSequences(DefinitionSelector selector, ObjectIndex cluster) {
     List<Node> earlierUsers = selector.listOtherUsers(stored);
     boolean mayHaveRenamedUser =
         !cluster.hasIdsOf(getBackup())
-            && earlierUsers.stream().anyMatch(user -> cluster.findByLabel(getLabel(user)).isEmpty());
+            && earlierUsers.stream()
+                .anyMatch(user -> cluster.findByLabel(getLabel(user)).isEmpty());
     for (Node current : listNewSequences()) {
       for (Node user : cluster.listUsers(current)) {
         if (current.kind().equals(Node.SEQUENCE_KIND)
             && (findStored(user).map(earlierUsers::contains).orElse(mayHaveRenamedUser)
-                || (current.name().equals(stored.name()) && user.schema().equals(stored.schema())))) {
+                || (current.name().equals(stored.name())
+                    && user.schema().equals(stored.schema())))) {
           throw createFailure(
               stored,
               current,

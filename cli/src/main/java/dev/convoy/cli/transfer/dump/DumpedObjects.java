@@ -201,8 +201,8 @@ final class DumpedObjects {
   }
 
   /**
-   * Leaves out the overloads of each omitted function that can have no stub, such as a variadic one.
-   * They would take its calls. Returns whether it has found one.
+   * Leaves out the overloads of each omitted function that can have no stub, such as a variadic
+   * one. They would take its calls. Returns whether it has found one.
    */
   private boolean tryOmitOverloads() throws SQLException {
     int failureCount = failures.size();
@@ -210,7 +210,10 @@ final class DumpedObjects {
       List<Definition> overloads =
           created.stream()
               .filter(other -> omitted.isCallable() && other.isFunction())
-              .filter(other -> other.schema().equals(omitted.schema()) && other.name().equals(omitted.name()))
+              .filter(
+                  other ->
+                      other.schema().equals(omitted.schema())
+                          && other.name().equals(omitted.name()))
               .toList();
       if (!overloads.isEmpty() && !stubs.canCreateFunction(omitted.schema(), omitted.restSql())) {
         overloads.forEach(
@@ -222,7 +225,9 @@ final class DumpedObjects {
     return failures.size() > failureCount;
   }
 
-  /** Call it once no further function can be created. Only a trigger can call a trigger function. */
+  /**
+   * Call it once no further function can be created. Only a trigger can call a trigger function.
+   */
   void createStubs() throws SQLException {
     for (Definition omitted : failures.keySet()) {
       if (omitted.isCallable() && !omitted.restSql().startsWith("() RETURNS trigger")) {

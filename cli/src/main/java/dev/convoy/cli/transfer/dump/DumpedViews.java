@@ -159,7 +159,12 @@ final class DumpedViews {
                   () ->
                       policies.findBypassedTable(
                           view, importingRole, table -> isReadAsOwner(table, sql, readRelations)));
-      return reason.isPresent() ? reason : objects.tryExecute(stubbedViews.contains(view) ? List.of("DROP VIEW " + TableLabel.qualifyName(view), converted) : List.of(converted));
+      return reason.isPresent()
+          ? reason
+          : objects.tryExecute(
+              stubbedViews.contains(view)
+                  ? List.of("DROP VIEW " + TableLabel.qualifyName(view), converted)
+                  : List.of(converted));
     } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
     }

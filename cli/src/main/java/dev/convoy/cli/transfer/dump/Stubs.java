@@ -17,7 +17,7 @@ record Stubs(Client client) {
 
   /** Returns false if the cluster has a relation of that name. */
   boolean tryCreateView(String label, String description) throws SQLException {
-    client.createMissingSchema(TableLabel.parse(label).schema());
+    tryCreateSchema(TableLabel.parse(label).schema());
     return client
         .tryExecute(
             "CREATE VIEW %s AS %s"
@@ -32,6 +32,7 @@ record Stubs(Client client) {
    * @param definitionSql the dumped definition, from the parenthesis before its parameters on
    */
   boolean tryCreateFunction(String schema, String name, String definitionSql) throws SQLException {
+    tryCreateSchema(schema);
     return tryHeaders(schema, name, definitionSql, "COMMIT");
   }
 
@@ -40,7 +41,8 @@ record Stubs(Client client) {
     return tryHeaders(schema, DumpedObjects.PROBE_NAME, definitionSql, "ROLLBACK");
   }
 
-  private boolean tryHeaders(String schema, String name, String definitionSql, String ending) throws SQLException {
+  private boolean tryHeaders(String schema, String name, String definitionSql, String ending)
+      throws SQLException {
     String masked = DumpSyntax.maskQuotedText(definitionSql);
     Matcher language = LANGUAGE.matcher(masked);
     String parameters = definitionSql.substring(0, findParametersEnd(masked));
@@ -49,9 +51,9 @@ record Stubs(Client client) {
         || tryHeader(schema, name, parameters + " RETURNS text", ending);
   }
 
-  private boolean tryHeader(String schema, String name, String header, String ending) throws SQLException {
+  private boolean tryHeader(String schema, String name, String header, String ending)
+      throws SQLException {
     client.execute("BEGIN");
-    client.createMissingSchema(schema);
     boolean isCreated =
         client
             .tryExecute(
@@ -64,6 +66,13 @@ record Stubs(Client client) {
             .isEmpty();
     client.execute(isCreated ? ending : "ROLLBACK");
     return isCreated;
+  }
+
+  /** A missing privilege must not fail an import whose tables exist already. */
+  private void tryCreateSchema(String schema) throws SQLException {
+    if (!client.hasSchema(schema)) {
+      var _ = client.tryExecute("CREATE SCHEMA " + SchemaFormatter.quoteName(schema));
+    }
   }
 
   private static int findParametersEnd(String maskedSql) {

@@ -1,13 +1,11 @@
 package dev.convoy.cli.transfer.manifest;
 
-import dev.convoy.repository.ObjectGraph;
-import org.jspecify.annotations.Nullable;
-import java.util.Base64;
-import dev.convoy.types.io.RecordCodec;
 import dev.convoy.cli.transfer.client.TableLabel;
 import dev.convoy.plan.catalog.ObjectReferences;
 import dev.convoy.repository.BackupCatalog;
+import dev.convoy.repository.ObjectGraph;
 import dev.convoy.runtime.DurableFiles;
+import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -15,15 +13,21 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The list of a backup's contents. {@code objects} is null below cluster version 6. */
 public record BackupManifest(
-    int snapshotId, long snapshotVersion, List<Definition> definitions, @Nullable ObjectGraph objects, List<Part> parts) {
+    int snapshotId,
+    long snapshotVersion,
+    List<Definition> definitions,
+    @Nullable ObjectGraph objects,
+    List<Part> parts) {
   /** The manifest of a complete backup. It is written last. */
   public static final String FILE_NAME = "manifest.properties";
 
@@ -127,7 +131,9 @@ public record BackupManifest(
         Integer.parseInt(properties.getProperty("snapshot_id", "0")),
         number.applyAsLong("snapshot_version"),
         definitions,
- objects == null ? null : RecordCodec.decode(Base64.getDecoder().decode(objects), ObjectGraph.class),
+        objects == null
+            ? null
+            : RecordCodec.decode(Base64.getDecoder().decode(objects), ObjectGraph.class),
         parts);
   }
 
@@ -140,8 +146,9 @@ public record BackupManifest(
     properties.setProperty("format", FORMAT_VERSION);
     properties.setProperty(VIEW_OWNERS_KEY, "true");
     if (objects != null) {
- properties.setProperty(OBJECTS_KEY, Base64.getEncoder().encodeToString(RecordCodec.encode(objects)));
-}
+      properties.setProperty(
+          OBJECTS_KEY, Base64.getEncoder().encodeToString(RecordCodec.encode(objects)));
+    }
     properties.setProperty("snapshot_id", "" + snapshotId);
     properties.setProperty("snapshot_version", "" + snapshotVersion);
     properties.setProperty("statement_count", "" + definitions.size());
