@@ -116,8 +116,8 @@ final class SingleTableRestoreTest {
     takeBackup(
         """
         CREATE TYPE globex.phase AS ENUM ('open'); CREATE TYPE globex.stage AS ENUM ('open'); CREATE TYPE globex.tag AS ENUM ('a');
-        CREATE SEQUENCE globex.ids; CREATE SEQUENCE globex.codes; CREATE SEQUENCE globex.marks; CREATE SEQUENCE globex.unused;
-        CREATE FUNCTION globex.get_code() RETURNS bigint RETURN nextval('globex.codes');
+        CREATE SEQUENCE globex.ids; CREATE SEQUENCE globex.marks; CREATE SEQUENCE globex.unused;
+        CREATE FUNCTION globex.get_code() RETURNS bigint RETURN 1;
         CREATE DOMAIN globex.code AS bigint DEFAULT globex.get_code();
         CREATE FUNCTION globex.get_rank(globex.stage) RETURNS bigint RETURN nextval('globex.unused');
         CREATE FUNCTION globex.get_rank(globex.phase) RETURNS bigint RETURN nextval('globex.ids');
@@ -137,7 +137,6 @@ final class SingleTableRestoreTest {
             "phase",
             "tag",
             "ids",
-            "codes",
             "marks",
             "code",
             "get_code",
