@@ -20,6 +20,8 @@ So `UpgradeBarrier` blocks the start, before any file changes, until all members
 
 A waiting node opens no SQL port, so that clients use their next host; its log names the step, and so do `cluster start` and `cluster restart`.
 
+The members come from the saved topologies, which follow the metadata log by a heartbeat. A test that stopped the cluster 50 ms after a node had joined showed that this node is not awaited. It can only be refused until it runs the new build too.
+
 **Rejected.** A barrier in the metadata log needs a running group, which has already written new entries. A timeout would convert exactly when an operator is slow to notice the mistake.
 
 ## What the first start must remember
@@ -33,6 +35,12 @@ The conversion of stored texts needs the binder, so no log entry can do it. The 
 A marker in each node's directory was the alternative: all nodes would have run the same transactions against each other. Clients are served meanwhile, because a conversion that fails must not lock the operator out.
 
 Six kinds of definition cannot be converted. `convoy.outdated_definitions` finds them by their stored form whenever it is read, so a row disappears when its definition is created again. A list stored at the upgrade would not have noticed `CREATE OR REPLACE`.
+
+## Check with real directories
+
+Three processes of 0.3.1 were killed under transfers and inserts, with an open transaction of 50,000 rows: twice at version 5, and once at an unfinalized version 4.
+Two nodes then started with 0.4.0 beside one with 0.3.1, changed no byte, and were rolled back. After more load and another kill, all three were upgraded, and killed 0.3, 2 and 3 s into the conversion.
+Each time, every acknowledged transaction was present and whole, the open one was absent, and the index agreed with its table.
 
 ## Wrong guess
 

@@ -12,17 +12,22 @@ import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The values to which one execution of a fetch restricts columns of its scan. */
-public record KeyValues(Map<Column, Set<Constant>> valuesByColumn) {
+public record KeyValues(List<ColumnValues> columns) {
+  /** The boxed {@code values} of the scan's column at {@code columnIndex}. */
+  record ColumnValues(int columnIndex, SqlType type, List<@Nullable Object> values) {}
+
   /** Returns {@code input}, that of the fetch, with these values in place of runtime filters. */
   public PlanNode restrictInput(PlanNode input) {
     if (input instanceof Scan scan) {
       List<Expression> conjuncts = new ArrayList<>();
-      valuesByColumn.forEach(
-          (column, constants) -> conjuncts.add(new InList(column, List.copyOf(constants))));
+      for (ColumnValues column : columns) {
+        List<Constant> constants = new ArrayList<>(column.values().size());
+        column.values().forEach(value -> constants.add(new Constant(column.type(), value)));
+        conjuncts.add(new InList(scan.columns().get(column.columnIndex()), constants));
+      }
       conjuncts.add(scan.filter());
       return new Scan(
           scan.table(),
@@ -36,8 +41,7 @@ public record KeyValues(Map<Column, Set<Constant>> valuesByColumn) {
     // With one key, a limit returns the same rows, and lets the scan skip those beyond the best so
     // far.
     return input instanceof TopNPerKey top
-            && top.keys().stream()
-                .allMatch(key -> valuesByColumn.getOrDefault(key, Set.of()).size() == 1)
+            && top.keys().stream().allMatch(key -> hasSingleValue(FetchKeys.findScan(input), key))
         ? new Limit(
             restricted,
             top.order(),
@@ -45,5 +49,13 @@ public record KeyValues(Map<Column, Set<Constant>> valuesByColumn) {
             new Constant(SqlType.BIGINT, null),
             false)
         : input.withInputs(List.of(restricted));
+  }
+
+  private boolean hasSingleValue(Scan scan, Column key) {
+    return columns.stream()
+        .anyMatch(
+            column ->
+                scan.columns().get(column.columnIndex()).equals(key)
+                    && column.values().size() == 1);
   }
 }
