@@ -3,6 +3,7 @@ package dev.convoy.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.cli.ConvoyCommand;
+import dev.convoy.cli.transfer.manifest.BackupManifest;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.ReferenceServer;
@@ -13,6 +14,8 @@ import dev.convoy.types.ObjectKind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.ZoneId;
@@ -47,6 +50,20 @@ final class TransferCommands {
                         SchemaFormatter.qualifyName(
                             kind.equals("schema") ? ObjectKind.NO_SCHEMA : "public", name)));
       }
+    }
+  }
+
+  /** Makes a logical backup like one from below cluster version 6. */
+  static void removeDependencies(Path backupDirectory) {
+    Path file = backupDirectory.resolve(BackupManifest.FILE_NAME);
+    try {
+      Files.write(
+          file,
+          Files.readAllLines(file).stream()
+              .filter(line -> !line.startsWith(BackupManifest.OBJECTS_KEY + "="))
+              .toList());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
