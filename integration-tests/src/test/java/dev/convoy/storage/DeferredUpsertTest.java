@@ -299,6 +299,22 @@ final class DeferredUpsertTest {
     assertThat(client.queryValue("SELECT weight FROM parcels WHERE id = 99")).isEqualTo("14");
   }
 
+  /** The write has read {@code labels} when its lookup in {@code parcels} causes the flush. */
+  @Test
+  void readsOneSnapshotInTheStatementThatFlushesIt() throws SQLException {
+    String sql =
+        "INSERT INTO pairs SELECT l.weight, p.weight FROM (VALUES (5), (1)) v (id) JOIN labels l USING (id) JOIN parcels p USING (id)";
+    client.execute(
+        "CREATE TABLE labels (id integer PRIMARY KEY, weight integer); CREATE TABLE pairs (first integer, second integer)");
+    client.execute("INSERT INTO labels VALUES (1, 1), (5, 1)");
+    client.execute("BEGIN; " + UPSERT);
+    other.execute(
+        "BEGIN; UPDATE parcels SET weight = 7 WHERE id IN (1, 5); UPDATE labels SET weight = 7");
+
+    assertThat(PendingStatement.runAfterWait(client, sql, other, "COMMIT")).isEqualTo("00000");
+    assertThat(client.queryRows("SELECT DISTINCT first, second FROM pairs")).containsExactly("7|7");
+  }
+
   @Test
   void staysDeferredBesideStatementsOnOtherKeys() throws SQLException {
     client.execute("BEGIN; " + UPSERT);

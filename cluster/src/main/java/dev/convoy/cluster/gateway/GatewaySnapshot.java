@@ -34,6 +34,7 @@ final class GatewaySnapshot implements Snapshot {
   private volatile long privateVersion;
   private volatile boolean isOpen = true;
   private volatile boolean isTentative;
+  private volatile boolean hasBeenRead;
   private final SchemaCatalog catalog;
   private final long catalogVersion;
   private final @Nullable OwnWrites ownWrites;
@@ -174,6 +175,7 @@ final class GatewaySnapshot implements Snapshot {
       throw new SqlException(
           SqlState.INTERNAL_ERROR, "shard " + groupId + " is read in a tentative snapshot");
     }
+    recordRead();
     return new GroupReadToken(
         groupId,
         ownWrites == null
@@ -215,6 +217,14 @@ final class GatewaySnapshot implements Snapshot {
   void confirmAt(MetadataSnapshot latest) {
     advanceTo(latest);
     isTentative = false;
+  }
+
+  void recordRead() {
+    hasBeenRead = true;
+  }
+
+  boolean hasBeenRead() {
+    return hasBeenRead;
   }
 
   boolean isOpen() {

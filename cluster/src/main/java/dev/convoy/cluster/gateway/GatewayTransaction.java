@@ -184,6 +184,7 @@ final class GatewayTransaction implements Transaction {
       @Nullable Supplier<List<KeyedRead>> neededReads) {
     LockedRows rows = writes.lockRows(keyedReads, neededReads);
     context.confirmSnapshot();
+    ((GatewaySnapshot) snapshot).recordRead();
     if (rows.hasChanged()) {
       if (context.getLockWaits().isReordering()) {
         throw SqlException.createChangedLockedRow();

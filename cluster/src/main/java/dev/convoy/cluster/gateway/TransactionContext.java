@@ -27,8 +27,7 @@ final class TransactionContext {
   /** The snapshot of the current statement, which may have been closed. */
   private @Nullable GatewaySnapshot snapshot;
 
-  /** Whether deferred upserts have read their rows since the last read of the metadata began. */
-  private boolean isSnapshotBeforeFlush;
+  private UpsertReads upsertReads = UpsertReads.IN_SNAPSHOT;
 
   /** Null unless the snapshot of the current statement is tentative. */
   private volatile @Nullable Confirmation confirmation;
@@ -48,6 +47,18 @@ final class TransactionContext {
 
   private int statementNumber = 1;
   private boolean isClosed;
+
+  /** How the rows that deferred upserts have read relate to the current statement. */
+  private enum UpsertReads {
+    /** Its snapshot has their commits, or there are none. */
+    IN_SNAPSHOT,
+
+    /** They may be newer than its snapshot, which can still advance. */
+    AFTER_SNAPSHOT,
+
+    /** They may be newer than rows that it has already read. */
+    AFTER_STATEMENT_READS
+  }
 
   /** {@code read} began after its statement, which is bound in {@code tentative}. */
   private record Confirmation(
@@ -146,7 +157,7 @@ final class TransactionContext {
 
   private MetadataReader.PinnedMetadata startStatementAt(MetadataReader.PinnedMetadata pinned) {
     advanceStatementNumber();
-    isSnapshotBeforeFlush = false;
+    upsertReads = UpsertReads.IN_SNAPSHOT;
     metadata = pinned.metadata();
     return pinned;
   }
@@ -211,7 +222,7 @@ final class TransactionContext {
   MetadataReader.Pin pinMetadata() {
     MetadataReader reader = gateway.getMetadataReader();
     MetadataReader.PinnedMetadata pinned =
-        snapshot != null && snapshot.isOpen()
+        findOpenSnapshot() != null
             ? reader.pin(getMetadata(), snapshotOwner)
             : reader.tryPinLatest(snapshotOwner).orElseGet(() -> reader.readPinned(snapshotOwner));
     metadata = pinned.metadata();
@@ -224,16 +235,35 @@ final class TransactionContext {
 
   /**
    * Moves a running statement to the metadata with which deferred upserts were written. Throws
-   * 40001 if that has another schema.
+   * 40001 if that has another schema, or if the statement has read rows before. Its next attempt
+   * has nothing to flush.
    */
   void advanceOpenSnapshot() {
-    if (snapshot != null && snapshot.isOpen() && snapshot.getVersion() != getMetadata().version()) {
-      snapshot.advanceTo(getMetadata());
+    GatewaySnapshot open = findOpenSnapshot();
+    if (open == null) {
+      return;
+    }
+    if (upsertReads == UpsertReads.AFTER_STATEMENT_READS) {
+      // A reordered attempt may itself have deferred the upserts.
+      throw lockWaits.isReordering()
+          ? SqlException.createConcurrentUpdate(null)
+          : SqlException.createChangedLockedRow();
+    }
+    if (open.getVersion() != getMetadata().version()) {
+      open.advanceTo(getMetadata());
     }
   }
 
+  private @Nullable GatewaySnapshot findOpenSnapshot() {
+    return snapshot != null && snapshot.isOpen() ? snapshot : null;
+  }
+
   void recordUpsertReads() {
-    isSnapshotBeforeFlush = true;
+    GatewaySnapshot open = findOpenSnapshot();
+    upsertReads =
+        open != null && open.hasBeenRead()
+            ? UpsertReads.AFTER_STATEMENT_READS
+            : UpsertReads.AFTER_SNAPSHOT;
   }
 
   /**
@@ -241,12 +271,12 @@ final class TransactionContext {
    * seen, or it would show their rows beside versions that others have deleted in between.
    */
   void includeUpsertReads() {
-    if (isSnapshotBeforeFlush && snapshot != null && snapshot.isOpen()) {
+    if (upsertReads == UpsertReads.AFTER_SNAPSHOT && findOpenSnapshot() != null) {
       if (lockWaits.isReordering()) {
         throw SqlException.createConcurrentUpdate(null);
       }
       metadata = Futures.await(gateway.readMetadata());
-      isSnapshotBeforeFlush = false;
+      upsertReads = UpsertReads.IN_SNAPSHOT;
     }
     advanceOpenSnapshot();
   }

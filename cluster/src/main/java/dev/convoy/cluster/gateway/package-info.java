@@ -40,7 +40,8 @@
  *   <li><b>A read names the writes that it must see.</b> Its token has the fingerprint of the
  *       accepted writes of the earlier statements, and no such write is in flight during the read.
  *   <li><b>A snapshot includes each row that its transaction has replaced.</b> A lock may return a
- *       later row, and the statement's snapshot then advances before it reads again.
+ *       later row, and the statement's snapshot then advances before it reads again. If it has read
+ *       before, it runs again.
  *   <li><b>A statement has no effect before its snapshot is confirmed.</b> It may be bound and
  *       request its locks in a <em>tentative</em> one, and runs again if the schema has changed.
  *   <li><b>The commit verifies</b> that the shards have accepted the rows that the statements have
