@@ -108,6 +108,18 @@ final class BatchOrderTest {
     assertThat(runBatch(batch)).isEqualTo(expected);
   }
 
+  /** Drivers such as psycopg lose their connection after an error that answers a Sync. */
+  @Test
+  void reportsTheTimeoutOfALargeUpsertOutsideABlockForItsStatement() throws Exception {
+    other.execute("BEGIN; UPDATE a SET n = 1 WHERE id = 1");
+    String upsert =
+        "INSERT INTO a SELECT id, 7 FROM generate_series(1, 8) id ON CONFLICT (id) DO UPDATE SET n = excluded.n";
+
+    assertThat(
+            runBatch("SET statement_timeout = 700; " + upsert + "; SET application_name = later"))
+        .isEqualTo("SET, 57014");
+  }
+
   @Test
   void numbersRowsInOrderIfASequenceHasTwoSpellings() throws Exception {
     for (int step = 1; step <= 4; step += 2) {

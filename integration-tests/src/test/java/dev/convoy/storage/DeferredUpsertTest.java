@@ -163,7 +163,7 @@ final class DeferredUpsertTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void endsTheWaitOfAnImplicitCommit(boolean usesTimeout) throws Exception {
+  void endsTheWaitOfABatchOutsideABlock(boolean usesTimeout) throws Exception {
     other.execute("BEGIN; UPDATE parcels SET weight = 7 WHERE id = 5");
     client.execute("SET statement_timeout = " + (usesTimeout ? 700 : 0));
     try (PreparedStatement upsert =

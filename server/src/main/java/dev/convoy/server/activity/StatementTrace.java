@@ -67,6 +67,7 @@ public final class StatementTrace {
   private volatile boolean hidesSourceValues;
   private volatile boolean hidesKeyValues;
   private boolean endsTransaction;
+  private boolean isInBlock;
 
   StatementTrace(long id, int processId, RoleIdentity owner, String sql) {
     this.id = id;
@@ -240,6 +241,14 @@ public final class StatementTrace {
   /** Returns whether the statement is known to be the last of its transaction. */
   public boolean endsTransaction() {
     return endsTransaction;
+  }
+
+  public boolean isInBlock() {
+    return isInBlock;
+  }
+
+  public void setInBlock(boolean isInBlockNow) {
+    isInBlock = isInBlockNow;
   }
 
   public void setEndsTransaction(boolean endsTransaction) {

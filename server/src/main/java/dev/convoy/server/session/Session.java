@@ -322,22 +322,11 @@ public final class Session implements AutoCloseable {
   private void commitImplicitTransaction() {
 
     if (getTransactionStatus() == TransactionStatus.IDLE) {
-      OptionalLong version = transactions.hasWrites() ? commitAsCommand() : transactions.commit();
+      OptionalLong version = transactions.commit();
       StatementTrace trace = activity.getPreviousTrace();
       if (trace != null) {
         version.ifPresent(trace::setCommitVersion);
       }
-    }
-  }
-
-  /** Deferred upserts wait for their rows now, which a cancellation or a timeout must end. */
-  private OptionalLong commitAsCommand() {
-    activity.setIdleStatus("active", getSettings().getValue(Setting.APPLICATION_NAME));
-    startCommand();
-    try {
-      return callInCommand("COMMIT", transactions::commit);
-    } finally {
-      finishCommand();
     }
   }
 

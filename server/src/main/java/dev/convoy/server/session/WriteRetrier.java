@@ -69,6 +69,7 @@ final class WriteRetrier {
       Successor successor,
       Function<StatementContext, StatementResult> write,
       @Nullable BiConsumer<StatementContext, Prelocking> rowLocker) {
+    trace.setInBlock(transactions.getStatus() != TransactionStatus.IDLE);
     trace.setEndsTransaction(
         successor == Successor.SYNC && transactions.getStatus() == TransactionStatus.IDLE);
     boolean isAutocommit = successor == Successor.SYNC && transactions.isImplicitAndUnused();

@@ -29,7 +29,9 @@ record UpsertDeferral(
   /** Returns null if {@code write} must lock its rows at once, whatever its values. */
   static @Nullable UpsertDeferral tryCreate(StatementContext context, BoundStatement.Write write) {
     DeferrableUpsert upsert = write.deferrableUpsert();
-    return upsert == null || TemporarySchema.isTemporary(write.table().schema())
+    // No statement would wait for the rows at a Sync, where drivers expect no error.
+    boolean mayCommitAtSync = !context.trace().isInBlock() && !context.trace().endsTransaction();
+    return upsert == null || mayCommitAtSync || TemporarySchema.isTemporary(write.table().schema())
         ? null
         : new UpsertDeferral(context, write, upsert);
   }
