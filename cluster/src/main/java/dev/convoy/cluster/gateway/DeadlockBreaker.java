@@ -138,7 +138,7 @@ final class DeadlockBreaker {
     }
   }
 
-  Action reportWait(RowWaiter waiter, List<Blocker> blockers, long startNanos) {
+  Action reportWait(RowWaiter waiter, Blocker blocker, long startNanos) {
     TransactionId transaction = waiter.transaction();
     Initiator failing = new Initiator(transaction, false, waiter.statementNumber());
     Initiator restarting = new Initiator(transaction, true, waiter.statementNumber());
@@ -170,19 +170,13 @@ final class DeadlockBreaker {
         initiators.add(initiator);
       }
     }
-    for (Blocker blocker : blockers) {
-      sendProbes(
-          blocker.holder(),
-          initiators,
-          initiator ->
-              new Probe(initiator, 0, blocker.statementNumber(), blocker.number(), blocker.key()));
-    }
+    sendProbes(
+        blocker.holder(),
+        initiators,
+        initiator -> new Probe(initiator, 0, blocker.statementNumber(), blocker.number(), blocker.key()));
     return Action.WAIT;
   }
 
-  boolean hasProbes(TransactionId transaction) {
-    return !getReceivedProbes(transaction).isEmpty();
-  }
 
   private Hold findHold(TransactionId holder, Probe probe) {
     return probe.rowLockNumber() == RowLockProtocol.PREPARE_NUMBER

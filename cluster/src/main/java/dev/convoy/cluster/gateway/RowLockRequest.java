@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.types.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -110,6 +111,9 @@ final class RowLockRequest {
     long sendNanos;
     boolean isContended;
 
+    /** Whether the current attempt has met a firm blocker. */
+    boolean isBlocked;
+
     /** Whether the leader has more keys than {@link #keys}. */
     boolean hasUnsentRelease;
 
@@ -204,6 +208,7 @@ final class RowLockRequest {
     for (Part part : selected) {
       part.attempt++;
       part.progress = Progress.SENT;
+      part.isBlocked = false;
       part.grant = null;
     }
     new WriteBatch().flushWith(() -> selected.forEach(this::callLeader));
@@ -247,7 +252,15 @@ final class RowLockRequest {
     if (reply instanceof Grant grant && phase == Phase.ACQUIRING && part.attempt == attempt) {
       part.grant = grant;
       part.progress = Progress.GRANTED;
+      part.isBlocked = false;
       wakeUnlessSent();
+    } else if (isAwaited(part, callNumber)
+        && cause != null
+        && part.progress == Progress.QUEUED
+        && SqlException.from(cause).getState() == SqlState.CANNOT_CONNECT_NOW) {
+      // The time in a queue has counted toward the search for the next leader.
+      part.progress = Progress.SENT;
+      callLeader(part);
     } else if (isAwaited(part, callNumber) && cause != null) {
       failure = SqlException.from(cause);
       wake();
@@ -256,6 +269,12 @@ final class RowLockRequest {
       // ended.
       callLeader(part);
     }
+  }
+
+  /** Lets later requests overtake this one until {@code groupId} grants it. */
+  synchronized void markBlocked(int groupId) {
+    Part part = requireNonNull(parts.get(groupId));
+    part.isBlocked = part.progress != Progress.GRANTED;
   }
 
   synchronized void markQueued(int groupId, int attempt) {
@@ -343,8 +362,7 @@ final class RowLockRequest {
       case ACQUIRING ->
           new Hold.Acquiring(
               rank,
-              hasQueued
-                  && getProgress() != Progress.GRANTED
+              parts.values().stream().anyMatch(part -> part.isBlocked)
                   && overtakingCount
                       < Limits.getLimit("row lock overtakings", 1, MAX_OVERTAKING_COUNT));
       case HELD ->

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.storage.TransactionId;
 import dev.convoy.cluster.gateway.RowLockClient.Hold;
 import dev.convoy.cluster.gateway.RowLockRequest.Progress;
 import dev.convoy.cluster.lock.LockStatus;
@@ -33,6 +34,9 @@ final class RowLockWait implements AutoCloseable {
   /** Most waits end sooner, and so cost no deadlock probe. */
   private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** One more than a leader lists would go unnoticed. */
+  private static final int MAX_OVERTAKEN_COUNT = RowLockProtocol.MAX_BLOCKER_COUNT - 1;
+
   private final Gateway gateway;
   private final RowLockClient client;
   private final LockWaits waits;
@@ -40,13 +44,11 @@ final class RowLockWait implements AutoCloseable {
   private final Policy policy;
   private final LongSupplier inheritedRank;
   private final long startNanos = System.nanoTime();
-  private final Map<Integer, List<Blocker>> blockersByGroup = new HashMap<>();
   private @Nullable CompletableFuture<Inspection> inspection;
   private boolean isBlocked;
   private long blockedNanos;
   private long nextInspectionNanos = startNanos;
   private long nextInheritanceNanos = startNanos;
-  private int inspectionCount;
   private int eventCount;
 
   /**
@@ -62,10 +64,10 @@ final class RowLockWait implements AutoCloseable {
       BooleanSupplier mayFindDeadlocks) {}
 
   /**
-   * @param blockers those that hold their keys, by group id
-   * @param hasFirmBlocker whether one of them keeps its key whatever this request's rank
+   * @param holders the transactions that have keys of the request on the inspected shards
+   * @param firmBlocker one that keeps its key although the request may overtake others, or null
    */
-  private record Inspection(Map<Integer, List<Blocker>> blockers, boolean hasFirmBlocker) {}
+  private record Inspection(List<TransactionId> holders, @Nullable Blocker firmBlocker) {}
 
   RowLockWait(
       Gateway gateway,
@@ -134,54 +136,50 @@ final class RowLockWait implements AutoCloseable {
     nextInspectionNanos =
         now + Math.clamp((now - startNanos) / 2, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     request.repeatOldCalls();
-    int firstIndex = inspectionCount++;
     inspection =
-        CompletableFuture.supplyAsync(() -> inspectBlockers(firstIndex), Thread::startVirtualThread)
-            .exceptionally(_ -> new Inspection(Map.of(), false));
+        CompletableFuture.supplyAsync(this::inspectBlockers, Thread::startVirtualThread)
+            .exceptionally(_ -> new Inspection(List.of(), null));
     var _ = inspection.thenRun(request::wake);
     return CANCELLATION_INTERVAL_NANOS;
   }
 
-  /** Asks the shards in turn until one has a blocker that it cannot overtake. */
-  private Inspection inspectBlockers(int firstIndex) {
-    List<Integer> groupIds = request.listWaitingGroupIds();
-    Map<Integer, List<Blocker>> found = new HashMap<>();
+  /**
+   * Stops at the first firm blocker, so that an inspection costs a few messages however many
+   * requests overlap. As in PostgreSQL, only the wait for that one can close a deadlock.
+   */
+  private Inspection inspectBlockers() {
+    List<TransactionId> holders = new ArrayList<>();
     List<Blocker> overtaken = new ArrayList<>();
     long ownRank = request.getRank();
     long minRank = ownRank;
-    for (int i = 0; i < groupIds.size(); i++) {
-      int groupId = groupIds.get((firstIndex + i) % groupIds.size());
+    for (int groupId : request.listWaitingGroupIds()) {
       List<Blocker> blockers = listBlockers(groupId);
-      List<Hold> holds =
-          Futures.await(Futures.collectAll(blockers.stream().map(client::queryHold).toList()));
-      List<Blocker> holders = new ArrayList<>();
-      found.put(groupId, holders);
-      boolean hasFirmBlocker = false;
-      for (int index = 0; index < blockers.size(); index++) {
-        switch (holds.get(index)) {
-          case Hold.Released _ -> {}
-          case Hold.Firm _ -> {
-            holders.add(blockers.get(index));
-            hasFirmBlocker = true;
-          }
-          case Hold.Acquiring(long rank, boolean mayBeOvertaken) -> {
-            holders.add(blockers.get(index));
-            if (rank <= ownRank) {
-              overtaken.add(blockers.get(index));
-              minRank = Math.min(minRank, rank);
-              hasFirmBlocker |= !mayBeOvertaken;
-            }
-          }
+      for (Blocker blocker : blockers) {
+        if (overtaken.stream().anyMatch(other -> other.hasRequestOf(blocker))) {
+          continue;
         }
-      }
-      if (hasFirmBlocker || blockers.size() == RowLockProtocol.MAX_BLOCKER_COUNT) {
-        return new Inspection(found, true);
+        Hold hold = Futures.await(client.queryHold(blocker));
+        if (hold instanceof Hold.Released) {
+          continue;
+        }
+        holders.add(blocker.holder());
+        if (hold instanceof Hold.Acquiring(long rank, _) && rank > ownRank) {
+          continue;
+        }
+        if (!(hold instanceof Hold.Acquiring(long rank, boolean mayBeOvertaken))
+            || !mayBeOvertaken
+            || overtaken.size() == MAX_OVERTAKEN_COUNT) {
+          request.markBlocked(groupId);
+          return new Inspection(holders, blocker);
+        }
+        overtaken.add(blocker);
+        minRank = Math.min(minRank, rank);
       }
     }
     if (!overtaken.isEmpty() && request.tryOvertake(RowLockClient.createRankBefore(minRank))) {
-      overtaken.stream().distinct().forEach(client::reportOvertaking);
+      overtaken.forEach(client::reportOvertaking);
     }
-    return new Inspection(found, false);
+    return new Inspection(holders, null);
   }
 
   private List<Blocker> listBlockers(int groupId) {
@@ -193,10 +191,8 @@ final class RowLockWait implements AutoCloseable {
   }
 
   private boolean continueWait(Inspection result, @Nullable Duration holderTimeout) {
-    blockersByGroup.putAll(result.blockers());
-    blockersByGroup.keySet().retainAll(request.listWaitingGroupIds());
-    List<Blocker> blockers = result.blockers().values().stream().flatMap(List::stream).toList();
-    if (blockers.isEmpty()) {
+    Blocker blocker = result.firmBlocker();
+    if (blocker == null) {
       return true;
     }
     if (!isBlocked) {
@@ -205,40 +201,25 @@ final class RowLockWait implements AutoCloseable {
     }
     long waitedNanos = System.nanoTime() - blockedNanos;
     if (holderTimeout != null) {
-      return !result.hasFirmBlocker()
-          || (waitedNanos < holderTimeout.toNanos() && !waits.hasLockTimeout());
+      return waitedNanos < holderTimeout.toNanos() && !waits.hasLockTimeout();
     }
-    waits.setWait(
-        this,
-        new LockStatus.Wait(
-            null,
-            blockersByGroup.values().stream()
-                .flatMap(List::stream)
-                .map(Blocker::holder)
-                .distinct()
-                .toList()));
-    if (result.hasFirmBlocker()) {
-      waits.checkLockTimeout(blockedNanos);
-      nextInspectionNanos = waits.limitToLockTimeout(blockedNanos, nextInspectionNanos);
-    }
+    waits.setWait(this, new LockStatus.Wait(null, result.holders().stream().distinct().toList()));
+    waits.checkLockTimeout(blockedNanos);
+    nextInspectionNanos = waits.limitToLockTimeout(blockedNanos, nextInspectionNanos);
     if (waitedNanos > SHORT_WAIT_NANOS && policy.mayFindDeadlocks().getAsBoolean()) {
-      // Each received probe is read once, and must reach all blockers. An own one is repeated.
-      breakDeadlock(
-          gateway.getDeadlockBreaker().hasProbes(request.getTransaction())
-              ? blockersByGroup.values().stream().flatMap(List::stream).toList()
-              : blockers);
+      breakDeadlock(blocker);
     }
     return true;
   }
 
-  private void breakDeadlock(List<Blocker> blockers) {
+  private void breakDeadlock(Blocker blocker) {
     DeadlockBreaker.RowWaiter waiter =
         new DeadlockBreaker.RowWaiter(
             request.getTransaction(),
             request.getStatementNumber(),
             policy.restartStatement(),
             waits::isRolledBack);
-    switch (gateway.getDeadlockBreaker().reportWait(waiter, blockers, blockedNanos)) {
+    switch (gateway.getDeadlockBreaker().reportWait(waiter, blocker, blockedNanos)) {
       case WAIT -> {}
       case REQUEUE -> client.requeueRequests(request.getTransaction());
       case RESTART ->

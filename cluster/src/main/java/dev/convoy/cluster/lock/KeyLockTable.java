@@ -1,5 +1,6 @@
 package dev.convoy.cluster.lock;
 
+import java.util.Comparator;
 import dev.convoy.storage.TransactionId;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
@@ -145,10 +146,12 @@ public final class KeyLockTable<T> {
    * had them wait again, also granted ones.
    */
   public void imposeClaim(Claim<T> claim) {
+    Set<Claim<T>> displaced = new LinkedHashSet<>();
     for (long key : claim.keys) {
       Queue<T> queue = takeKeyOrFindQueue(key, claim);
       if (queue != null) {
         if (!queue.isHeldBy(claim.transaction)) {
+          displaced.addAll(queue.holders);
           passKey(queue, claim.transaction);
         }
         queue.holders.add(claim);
@@ -156,6 +159,8 @@ public final class KeyLockTable<T> {
     }
     changedClaims.add(claim);
     reportChanges();
+    // Without their grants, they no longer keep their other keys from lower ranks.
+    displaced.forEach(other -> requeueClaim(other, other.rank));
   }
 
   /**
@@ -228,11 +233,11 @@ public final class KeyLockTable<T> {
     };
   }
 
-  /** Returns up to {@code maxCount} claims for which {@code claim} waits, each with one key. */
+  /** Returns the first {@code maxCount} claims, by rank, for which {@code claim} waits. */
   public List<Blocker<T>> listBlockers(Claim<T> claim, int maxCount) {
     Set<Claim<T>> holders = new LinkedHashSet<>();
     List<Blocker<T>> blockers = new ArrayList<>();
-    for (int i = 0; i < claim.keys.length && blockers.size() < maxCount; i++) {
+    for (int i = 0; i < claim.keys.length; i++) {
       Queue<T> queue = findQueue(claim.keys[i]);
       if (queue != null && !queue.isHeldBy(claim.transaction)) {
         Claim<T> holder = queue.selectHolder();
@@ -241,7 +246,8 @@ public final class KeyLockTable<T> {
         }
       }
     }
-    return blockers;
+    blockers.sort(Comparator.comparingLong(blocker -> blocker.holder().rank));
+    return blockers.subList(0, Math.min(maxCount, blockers.size()));
   }
 
   /** Returns the lowest rank that waits for a key of {@code claim}, or {@link Long#MAX_VALUE}. */

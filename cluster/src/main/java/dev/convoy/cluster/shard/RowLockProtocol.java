@@ -30,7 +30,7 @@ public final class RowLockProtocol {
   public static final int PREPARE_NUMBER = 0;
 
   /** The most blockers in one {@link Blockers}. */
-  public static final int MAX_BLOCKER_COUNT = 64;
+  public static final int MAX_BLOCKER_COUNT = 16;
 
   private RowLockProtocol() {}
 
@@ -116,12 +116,17 @@ public final class RowLockProtocol {
   public record Grant(LogPosition position, boolean hasChanged, @Nullable List<byte[]> rows)
       implements Reply {}
 
+  /** {@code blockers} are in the order of their ranks. */
   @Tag("RowBlockers")
   public record Blockers(List<Blocker> blockers) implements Reply {}
 
   /** The request {@code number} of {@code holder} has {@code key}, and perhaps other keys. */
   @Tag("RowBlocker")
-  public record Blocker(TransactionId holder, int number, int statementNumber, long key) {}
+  public record Blocker(TransactionId holder, int number, int statementNumber, long key) {
+    public boolean hasRequestOf(Blocker other) {
+      return holder.equals(other.holder) && number == other.number;
+    }
+  }
 
   /** Also the reply to an {@link Acquire} that was released, or replaced by a later attempt. */
   @Tag("RowLocksDone")

@@ -49,7 +49,7 @@ final class DeadlockBreakerTest {
   void ignoresTheProbesOfAnEndedCycle(boolean hasOlderRestarted) {
     TransactionId older = new TransactionId(1, 1);
     TransactionId younger = new TransactionId(1, 2);
-    List<Blocker> runningHolder = listBlockers(new TransactionId(1, 3), 1);
+    Blocker runningHolder = createBlocker(new TransactionId(1, 3), 1);
     try (Transport transport =
         Transport.start(
             new TransportConfiguration(
@@ -61,10 +61,10 @@ final class DeadlockBreakerTest {
       assertThat(
               List.of(
                   breaker.reportWait(
-                      new RowWaiter(younger, 2, 2), listBlockers(older, 1), startNanos),
+                      new RowWaiter(younger, 2, 2), createBlocker(older, 1), startNanos),
                   breaker.reportWait(
                       new RowWaiter(older, 2, 2, statement -> hasOlderRestarted && statement == 1),
-                      listBlockers(younger, hasOlderRestarted ? 1 : 2),
+                      createBlocker(younger, hasOlderRestarted ? 1 : 2),
                       startNanos),
                   breaker.reportWait(
                       hasOlderRestarted
@@ -98,7 +98,7 @@ final class DeadlockBreakerTest {
           Thread.sleep(reportInterval);
           if (breaker.reportWait(
                   new DeadlockBreaker.RowWaiter(chain.get(i), 2, 2),
-                  listBlockers(chain.get(i + 1), 1),
+                  createBlocker(chain.get(i + 1), 1),
                   continuesWaits ? startNanos : System.nanoTime())
               == DeadlockBreaker.Action.FAIL) {
             victims.add(chain.get(i).sequence());
@@ -109,7 +109,7 @@ final class DeadlockBreakerTest {
     }
   }
 
-  private static List<Blocker> listBlockers(TransactionId holder, int statementNumber) {
-    return List.of(new Blocker(holder, RowLockProtocol.PREPARE_NUMBER, statementNumber, 0));
+  private static Blocker createBlocker(TransactionId holder, int statementNumber) {
+    return new Blocker(holder, RowLockProtocol.PREPARE_NUMBER, statementNumber, 0);
   }
 }

@@ -92,7 +92,7 @@ final class LockQueueProbeTest {
         assertThat(
                 breaker.reportWait(
                     new DeadlockBreaker.RowWaiter(queue.getFirst().transaction(), 2, 2),
-                    List.of(new RowLockProtocol.Blocker(queue.getLast().transaction(), 0, 1, 0)),
+                    new RowLockProtocol.Blocker(queue.getLast().transaction(), 0, 1, 0),
                     startNanos))
             .isEqualTo(Action.WAIT);
         for (LockRequest waiter : queue.subList(1, queue.size())) {

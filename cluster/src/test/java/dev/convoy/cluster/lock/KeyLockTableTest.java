@@ -137,6 +137,14 @@ final class KeyLockTableTest {
     assertThat(grants).containsExactly("a", "p1", "p2", "a");
   }
 
+  @Test
+  void passesTheOtherKeysOfAWithdrawnGrantToALowerRank() {
+    addClaim("b", 2, 1, 2);
+    addClaim("a1", 1, 2);
+    table.imposeClaim(createClaim("a2", 0, 1));
+    assertThat(grants).containsExactly("b", "a2", "a1");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 10, 100})
   void neverGrantsAKeyTwiceAndAlwaysServesTheLowestRank(int keyCount) {
