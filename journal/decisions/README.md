@@ -13,6 +13,7 @@
 - [Lookups without pairs](optimizer/lookups.md)
 - [Other phrasings of a query](optimizer/phrasings.md)
 - [Caching plans by shape](optimizer/plan_cache.md)
+- [One prepared plan](optimizer/prepared_plans.md)
 - [Plan search: a memo by node identity, with a set of winners per group](optimizer/plan_search.md)
 - [Planning on nodes without shards](optimizer/remote_planning.md)
 - [Wrong estimates and frequent keys at run time](optimizer/replanning.md)
@@ -164,6 +165,7 @@
 ## Transfer
 
 - [Backup repositories](transfer/backup_repositories.md)
+- [Dependencies in backups, and stubs in imports](transfer/dependencies_and_stubs.md)
 - [How a backup names the function of a call](transfer/calls_by_signature.md)
 - [CSV import: delimiters and types](transfer/csv_import.md)
 - [An import keeps PostgreSQL's answers, or is refused](transfer/import_keeps_answers.md)

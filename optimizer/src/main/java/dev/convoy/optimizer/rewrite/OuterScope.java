@@ -14,6 +14,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -74,10 +75,10 @@ record OuterScope(
             }
           } else if (conjunct instanceof Comparison(var operator, Column column, Parameter value)
               && operator == ComparisonOperator.EQUAL
-              && column.type().equals(value.type())
+              && holdsAllValues(column.type(), value.type())
               && isInterchangeable(column.type())
               && context.isComputable(column, root)) {
-            replacements.put(column, value);
+            replacements.put(column, new Parameter(value.index(), column.type(), value.sample()));
           }
         }
         collectEqualities(filter.input(), root, context, replacements);
@@ -89,6 +90,13 @@ record OuterScope(
           collectEqualities(node.getInputs().getFirst(), root, context, replacements);
       default -> {}
     }
+  }
+
+  /** An integer is compared with a wider one without a cast. */
+  private static boolean holdsAllValues(SqlType type, SqlType other) {
+    return type.equals(other)
+        || (type.kind() == TypeKind.BIGINT && other.isInteger())
+        || (type.kind() == TypeKind.INTEGER && other.kind() == TypeKind.SMALLINT);
   }
 
   /**
