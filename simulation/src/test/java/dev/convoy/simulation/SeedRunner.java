@@ -8,7 +8,7 @@ import java.time.Duration;
 
 /**
  * The main class of a {@link SimulationJvm}. It runs the seeds that are its arguments, and prints
- * one line for each that starts with "seed".
+ * for each one line that starts with "seed", after indented lines on its failure.
  */
 public final class SeedRunner {
   static final String SAVES_ALL_LOGS = "simulation.savesAllLogs";
@@ -33,6 +33,14 @@ public final class SeedRunner {
     scheduler = world.getScheduler();
     WriteSimulation simulation = new WriteSimulation(world, !Boolean.getBoolean(OMITS_FAULTS));
     Throwable failure = world.run(simulation::run);
+    if (failure != null || Boolean.getBoolean(SAVES_ALL_LOGS)) {
+      Path file = Path.of("target", "simulation", "seed-" + seed + ".log");
+      world.getLog().save(file);
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        System.out.print(cause.toString().indent(2));
+      }
+      System.out.println("  log: " + file.toAbsolutePath());
+    }
     System.out.printf(
         "seed %d %s: %d transactions, trace %016x, %d steps, %d s simulated in %.1f s, %s%n",
         seed,
@@ -43,14 +51,6 @@ public final class SeedRunner {
         scheduler.getElapsedTime().toSeconds(),
         (System.nanoTime() - startNanos) / 1e9,
         simulation.getCounts());
-    if (failure != null || Boolean.getBoolean(SAVES_ALL_LOGS)) {
-      Path file = Path.of("target", "simulation", "seed-" + seed + ".log");
-      world.getLog().save(file);
-      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-        System.out.print(cause.toString().indent(2));
-      }
-      System.out.println("  log: " + file.toAbsolutePath());
-    }
   }
 
   /** A thread that spins, or parks while it is pinned, stops the carrier and with it the time. */

@@ -96,12 +96,12 @@ public final class Scheduler {
     return timer;
   }
 
-  /** Returns the stacks of the threads that have a frame of {@code classNamePrefix}. */
-  public String dumpThreads(String classNamePrefix) {
+  /** Returns the stacks of the threads that have a frame whose class matches {@code classNamePattern}. */
+  public String dumpThreads(String classNamePattern) {
     StringBuilder dump = new StringBuilder();
     for (SimulatedThread thread : List.copyOf(liveThreads)) {
       List<StackTraceElement> frames = List.of(thread.getThread().getStackTrace());
-      if (frames.stream().anyMatch(frame -> frame.getClassName().startsWith(classNamePrefix))) {
+      if (frames.stream().anyMatch(frame -> frame.getClassName().matches(classNamePattern))) {
         dump.append('\n').append(thread).append('\n');
         frames.forEach(frame -> dump.append("\tat ").append(frame).append('\n'));
       }
@@ -180,7 +180,7 @@ public final class Scheduler {
     } else if (timer != null) {
       nanos = timer.getDeadlineNanos();
     } else {
-      throw new IllegalStateException("every thread waits without a timeout:" + dumpThreads(""));
+      throw new IllegalStateException("every thread waits without a timeout:" + dumpThreads(".*"));
     }
   }
 
