@@ -81,23 +81,28 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private int runSeeds(List<String> seeds) throws IOException, InterruptedException {
     List<String> details = new ArrayList<>();
-    int status = SimulationJvm.run(SeedRunner.class, jvmOptions, seeds, line -> {
-      details.add(line);
-      if (!line.startsWith(" ")) {
-        handleLines(details);
-      }
-    });
+    int status =
+        SimulationJvm.run(
+            SeedRunner.class,
+            jvmOptions,
+            seeds,
+            line -> {
+              details.add(line);
+              if (!line.startsWith(" ")) {
+                handleLines(details);
+              }
+            });
     handleLines(details);
     return status;
   }
 
   /** Keeps the lines of one seed together. */
- private synchronized void handleLines(List<String> lines) {
- lines.forEach(this::handleLine);
- lines.clear();
-}
+  private synchronized void handleLines(List<String> lines) {
+    lines.forEach(this::handleLine);
+    lines.clear();
+  }
 
- private void handleLine(String line) {
+  private void handleLine(String line) {
     System.out.println(line);
     Matcher result = RESULT.matcher(line);
     if (result.matches()) {

@@ -121,7 +121,8 @@ final class World {
   }
 
   void logSessionStacks() {
-    log.add(scheduler.dumpThreads("dev\\.convoy\\.(server\\.session|cluster\\.(shard|gateway))\\..*"));
+    log.add(
+        scheduler.dumpThreads("dev\\.convoy\\.(server\\.session|cluster\\.(shard|gateway))\\..*"));
   }
 
   /** Fails the run with the stacks of the threads that serve statements. */

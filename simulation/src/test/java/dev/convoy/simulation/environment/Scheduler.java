@@ -96,7 +96,10 @@ public final class Scheduler {
     return timer;
   }
 
-  /** Returns the stacks of the threads that have a frame whose class matches {@code classNamePattern}. */
+  /**
+   * Returns the stacks of the threads that have a frame whose class matches {@code
+   * classNamePattern}.
+   */
   public String dumpThreads(String classNamePattern) {
     StringBuilder dump = new StringBuilder();
     for (SimulatedThread thread : List.copyOf(liveThreads)) {

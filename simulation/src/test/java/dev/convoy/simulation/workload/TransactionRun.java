@@ -297,8 +297,8 @@ final class TransactionRun {
     return ALLOWS_CONTENTION_FAILURES
         || isRepeatableRead
         || profile.changesSchema()
- // A resharding can outlast its round.
- || getServerMessage(failure).contains("the shard map changed")
+        // A resharding can outlast its round.
+        || getServerMessage(failure).contains("the shard map changed")
         || getServerMessage(failure).contains("deadlock");
   }
 
