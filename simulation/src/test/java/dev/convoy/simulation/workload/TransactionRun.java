@@ -294,6 +294,8 @@ final class TransactionRun {
   private boolean isConflictAllowed(SQLException failure) {
     return isRepeatableRead
         || profile.changesSchema()
+        // A resharding can outlast its round.
+        || getServerMessage(failure).contains("the shard map changed")
         || getServerMessage(failure).contains("deadlock");
   }
 
