@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * Limits the total rate of the polls of one node's lock waiters. Each poll reads a whole lock queue
@@ -22,10 +23,20 @@ final class LockPollQueue {
   /** In the order of their turns. No queue is empty. */
   private final SequencedMap<Long, Queue<Request>> requestsByRelationId = new LinkedHashMap<>();
 
+  private final LongFunction<CompletableFuture<?>> timer;
   private boolean isTimerRunning;
 
   /** The next permit follows {@code intervalMillis} after this one. */
   private record Request(CompletableFuture<Void> permit, long intervalMillis) {}
+
+  LockPollQueue() {
+    this(Futures::delay);
+  }
+
+  /** {@code timer} returns a future that completes after the given milliseconds. */
+  LockPollQueue(LongFunction<CompletableFuture<?>> timer) {
+    this.timer = timer;
+  }
 
   /**
    * Returns a future that completes when the caller may poll its {@code blockerCount} blockers.
@@ -57,7 +68,7 @@ final class LockPollQueue {
       }
       if (request.permit().complete(null)) {
         isTimerRunning = true;
-        var _ = Futures.delay(request.intervalMillis()).thenRun(this::grantNextPermit);
+        var _ = timer.apply(request.intervalMillis()).thenRun(this::grantNextPermit);
       }
     }
   }
