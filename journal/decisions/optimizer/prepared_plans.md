@@ -63,7 +63,7 @@ The column for one node is the gain of the coordinator's cache alone, and the by
 The last two rows may be a tenth slower.
 
 The literal p01 first sent 10,550 bytes in place of 2,921. Its key was an `integer` constant for a `bigint` column, and such a parameter was not passed into the subquery, so the plan lost its limit.
-Parameters are now widened, and a hidden key is compared by cost with a known one. The rows above were measured before that change.
+Parameters are now widened, and a hidden key is compared by cost with a known one. It then sent 1,452 bytes against 3,129, in one short run. The table was measured before that change.
 
 ## Where a portal query's time goes now
 
