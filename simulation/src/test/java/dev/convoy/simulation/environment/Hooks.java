@@ -10,6 +10,9 @@ import java.nio.channels.FileLock;
 import java.security.SecureRandomSpi;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,6 +23,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
 
 /**
  * The targets of the calls that {@link ClassRewriter} redirects. A method has the name of the one
@@ -124,6 +128,19 @@ public final class Hooks {
 
   public static double random() {
     return getRandom().nextDouble();
+  }
+
+  /** The JDK's default source would keep its state from one seed to the next. */
+  public static void shuffle(List<?> list) {
+    Collections.shuffle(list, getRandom());
+  }
+
+  public static void shuffle(List<?> list, Random random) {
+    Collections.shuffle(list, random);
+  }
+
+  public static void shuffle(List<?> list, RandomGenerator random) {
+    Collections.shuffle(list, random);
   }
 
   public static void engineNextBytes(SecureRandomSpi unusedSource, byte[] bytes) {
