@@ -21,7 +21,7 @@ final class Redirects {
   private static final Set<String> APPLICATION_METHODS =
       Set.of(
           "dev/convoy/runtime/Limits.getLimit",
- "java/util/Collections.shuffle",
+          "java/util/Collections.shuffle",
           "java/util/concurrent/CompletableFuture.orTimeout",
           "java/util/concurrent/CompletableFuture.completeOnTimeout",
           "java/util/concurrent/CompletableFuture.delayedExecutor",
