@@ -173,10 +173,10 @@ final class DeadlockBreaker {
     sendProbes(
         blocker.holder(),
         initiators,
-        initiator -> new Probe(initiator, 0, blocker.statementNumber(), blocker.number(), blocker.key()));
+        initiator ->
+            new Probe(initiator, 0, blocker.statementNumber(), blocker.number(), blocker.key()));
     return Action.WAIT;
   }
-
 
   private Hold findHold(TransactionId holder, Probe probe) {
     return probe.rowLockNumber() == RowLockProtocol.PREPARE_NUMBER

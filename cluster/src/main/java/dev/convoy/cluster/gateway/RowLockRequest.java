@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.types.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -13,6 +12,7 @@ import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.WriteBatch;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,18 +1,17 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.storage.TransactionId;
 import dev.convoy.cluster.gateway.RowLockClient.Hold;
 import dev.convoy.cluster.gateway.RowLockRequest.Progress;
 import dev.convoy.cluster.lock.LockStatus;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.RowLockProtocol;
 import dev.convoy.cluster.shard.RowLockProtocol.Blocker;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.types.ConflictReason;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,10 +1,10 @@
 package dev.convoy.cluster.lock;
 
-import java.util.Comparator;
 import dev.convoy.storage.TransactionId;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
