@@ -2,7 +2,7 @@ package dev.convoy.simulation.workload;
 
 /** The kinds of statement. {@link OperationGenerator} has their SQL. */
 public enum Form {
-  /** An upsert whose new row does not depend on the old one. */
+  /** An upsert that only chooses between stored and proposed values. */
   OVERWRITE,
   /** An upsert with {@code amount = t.amount + excluded.amount}. */
   ACCUMULATE,

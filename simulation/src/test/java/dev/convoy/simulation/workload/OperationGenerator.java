@@ -60,12 +60,7 @@ final class OperationGenerator {
               "DO UPDATE SET amount = t.amount + excluded.amount, tag = excluded.tag",
               null,
               (old, added) -> old.withAmount(old.amount() + added.amount(), tag));
-      case CONDITIONAL_UPSERT ->
-          createUpsert(
-              "DO UPDATE SET amount = t.amount + excluded.amount, tag = excluded.tag"
-                  + " WHERE t.amount % 3 <> 0",
-              old -> old.amount() % 3 != 0,
-              (old, added) -> old.withAmount(old.amount() + added.amount(), tag));
+      case CONDITIONAL_UPSERT -> createConditionalUpsert();
       case INSERT_IF_ABSENT -> createUpsert("DO NOTHING", _ -> false, (old, _) -> old);
       case INSERT -> createInsert(false);
       case COPY -> createInsert(true);
@@ -90,8 +85,24 @@ final class OperationGenerator {
     };
   }
 
+  private Write createConditionalUpsert() {
+    boolean adds = random.nextBoolean();
+    return createUpsert(
+        "DO UPDATE SET amount = %sexcluded.amount, tag = excluded.tag WHERE t.amount %% 3 <> 0".formatted(adds ? "t.amount + " : ""),
+        old -> old.amount() % 3 != 0,
+        (old, added) -> old.withAmount((adds ? old.amount() : 0) + added.amount(), tag));
+  }
+
   private Write createOverwrite() {
-    if (random.nextBoolean()) {
+    if (drawBoolean(random, 0.2)) {
+      return createUpsert(
+          "DO UPDATE SET category = greatest(t.category, excluded.category), tag = excluded.tag,"
+              + " amount = CASE WHEN t.tag < excluded.tag THEN excluded.amount ELSE t.amount END",
+          null,
+          (old, added) ->
+              old.withAmount(old.tag() < tag ? added.amount() : old.amount(), tag)
+                  .withCategory(Math.max(old.category(), added.category())));
+    } else if (random.nextBoolean()) {
       return createUpsert(
           "DO UPDATE SET amount = excluded.amount, tag = excluded.tag",
           null,
