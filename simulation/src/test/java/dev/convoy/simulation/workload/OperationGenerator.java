@@ -88,7 +88,8 @@ final class OperationGenerator {
   private Write createConditionalUpsert() {
     boolean adds = random.nextBoolean();
     return createUpsert(
-        "DO UPDATE SET amount = %sexcluded.amount, tag = excluded.tag WHERE t.amount %% 3 <> 0".formatted(adds ? "t.amount + " : ""),
+        "DO UPDATE SET amount = %sexcluded.amount, tag = excluded.tag WHERE t.amount %% 3 <> 0"
+            .formatted(adds ? "t.amount + " : ""),
         old -> old.amount() % 3 != 0,
         (old, added) -> old.withAmount((adds ? old.amount() : 0) + added.amount(), tag));
   }
