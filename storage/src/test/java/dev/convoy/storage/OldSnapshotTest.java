@@ -202,6 +202,31 @@ class OldSnapshotTest {
     }
   }
 
+  @Test
+  void replaysRangeDeleteWithoutReadingOlderMarkFile() throws IOException {
+    try (TestShard shard = createShard("live", LIMIT_BYTES)) {
+      deleteRandomRows(shard);
+      Path checkpoint = directory.resolve("checkpoint");
+      shard.writeCheckpoint(checkpoint);
+      Files.delete(checkpoint.resolve(MARK_FILE_NAME));
+      Files.createFile(checkpoint.resolve(MARK_FILE_NAME));
+      shard.hasPeers = false;
+      shard.store.restoreCheckpoint(checkpoint);
+      List<List<Object>> expectedRows =
+          listExpectedRows(shard.version).stream().filter(row -> (long) row.get(1) > 3).toList();
+
+      TransactionId transaction = shard.begin();
+      DeletedRange range = new DeletedRange(1, 0, 3, shard.version);
+      shard.apply(
+          new ShardCommand.Prepare(
+              transaction, 0, 0, TABLE, new long[0], 0, new byte[0], new long[0], false, range));
+      shard.commit(transaction);
+
+      assertThat(shard.store.hasDamagedTable()).isFalse();
+      assertSameRows(readRows(shard.startScan(requestAll(TABLE), shard.version)), expectedRows);
+    }
+  }
+
   /** The follower keeps all marks on its heap, and must give the same results and segments. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

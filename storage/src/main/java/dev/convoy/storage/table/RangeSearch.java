@@ -90,8 +90,14 @@ public final class RangeSearch {
       return;
     }
     positions.and(findPositions(stored.segment(), Segment.VERSION_ORDINAL, versions));
-    stored
-        .marks()
+    DeleteMarks marks = stored.marks();
+    MarkFile file = marks.getFile();
+    if (file != null && file.getMaxVersion() <= range.snapshotVersion()) {
+      // The file is not read, so that its corruption cannot fail the replay of a committed delete.
+      positions.andNot(file.positions());
+      marks = marks.withFile(null);
+    }
+    marks
         .forEachMark(
             (delete, position) -> {
               if (positions.checkedRemove(position)) {
