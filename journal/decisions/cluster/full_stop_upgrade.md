@@ -16,7 +16,7 @@ So `UpgradeBarrier` blocks the start, before any file changes, until all members
 | Node 1 greets and is rolled back, and node 3 starts later | All members must answer in one round. No greeting is remembered. |
 | A node was down while the cluster grew, and knows only some members | Replies carry the newest topology and the retired ids. |
 | All are killed when one has converted, and one never returns | A converted node proves that the barrier was passed. One with an empty directory proves nothing, but counts as a member that runs. |
-| A member's disk is lost | It starts with an empty directory. The alternative, an `abandon-node` at the barrier, would have written a decision that the old build does not know. |
+| A member's disk is lost | It starts with an empty directory, and greets the founders, because its address may be new. The alternative, an `abandon-node` at the barrier, would have written a decision that the old build does not know. |
 
 A waiting node opens no SQL port, so that clients use their next host; its log names the step, and so do `cluster start` and `cluster restart`.
 

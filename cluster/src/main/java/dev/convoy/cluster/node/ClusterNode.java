@@ -94,6 +94,7 @@ public final class ClusterNode implements Cluster {
   private final ShardService shardService;
   private final LocalReplicas replicas;
   private final Gateway gateway;
+  private final UpgradeBarrier barrier;
   private final PeerDirectory peers;
   private final PeerStateExchange exchange;
   private final HistoryTracker history;
@@ -129,7 +130,7 @@ public final class ClusterNode implements Cluster {
     ProcessTable savedProcesses = directory.readProcesses(evidence.knowledge().clusterId());
     transport.getAdmission().open(savedProcesses);
     Topology savedTopology = directory.readTopology().orElse(seed);
-    UpgradeBarrier barrier =
+    barrier =
         new UpgradeBarrier(config, transport, savedTopology, evidence.knowledge().retiredIds());
     try {
       barrier.awaitMembers(directory.getFormatVersion());
@@ -301,10 +302,16 @@ public final class ClusterNode implements Cluster {
   }
 
   private void startBackgroundWork(ClusterConfig config, Transport transport) {
+    Discovery discovery = new Discovery(transport, history, peers, heartbeats, metadataService);
     threads.repeat(
         "discovery",
         Discovery.INTERVAL,
-        new Discovery(transport, history, peers, heartbeats, metadataService)::contactPeers);
+        () -> {
+          if (topology.getTopology().version() == 0) {
+            barrier.announceAddress();
+          }
+          discovery.contactPeers();
+        });
     threads.repeat(
         "evidence",
         TICK,

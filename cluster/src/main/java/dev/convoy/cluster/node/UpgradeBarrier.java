@@ -85,6 +85,19 @@ final class UpgradeBarrier {
     }
   }
 
+  /**
+   * Greets the configured peers of a node with an empty directory, unless it is one of them. If it
+   * replaces a lost disk, they may be waiting for it at its former address. Does not block.
+   */
+  void announceAddress() {
+    if (topology.getTopology().findNode(localNode.nodeId()).isEmpty()) {
+      Greeting greeting = new Greeting(localNode, topology.getTopology().version());
+      for (int nodeId : listMemberIds()) {
+        var _ = transport.call(nodeId, GREET, greeting, TIMEOUT);
+      }
+    }
+  }
+
   private Reply answerGreeting(Greeting greeting) {
     if (isWaiting) {
       topology.observeAddress(greeting.sender());

@@ -102,6 +102,27 @@ final class UpgradeBarrierTest {
     assertUpgraded(1, 2, 3, 4);
   }
 
+  @Test
+  void findsAJoinedMemberWithAnEmptyDirectoryAtANewAddress() throws Exception {
+    cluster.start(4);
+    cluster.waitUntilUp();
+    for (int nodeId : List.of(1, 2, 3)) {
+      TestCluster.waitUntil(
+          "node " + nodeId + " knows node 4",
+          () -> cluster.getNode(nodeId).getKnownMembers().listNodeIds().contains(4));
+    }
+    stopAtEarlierFormat(1, 2, 3, 4);
+    cluster.eraseDisk(4);
+    cluster.changeAddress(4, 5);
+    var starts = Stream.of(1, 2, 3).map(cluster::startInBackground).toList();
+    cluster.start(4);
+
+    TestCluster.waitUntil(
+        "the founders have passed the barrier",
+        () -> starts.stream().allMatch(CompletableFuture::isDone));
+    assertUpgraded(1, 2, 3, 4);
+  }
+
   private void stopAtEarlierFormat(int... nodeIds) throws IOException {
     cluster.stop(nodeIds);
     for (int nodeId : nodeIds) {
