@@ -146,7 +146,7 @@ final class AdminCommand {
                     + ", the highest that its nodes support."
                 : "Raised the cluster version from " + previousVersion + " to " + version + ".");
         String outdated = client.queryRows(UpgradeFinalizer.OUTDATED_QUERY).getFirst().getFirst();
-        if (outdated != null) {
+        if (!outdated.isEmpty()) {
           System.out.printf(
               "Create these definitions of an earlier release again:%n%s%n", outdated);
         }

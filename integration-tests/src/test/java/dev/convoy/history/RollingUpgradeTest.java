@@ -72,7 +72,7 @@ class RollingUpgradeTest {
 
       assertThat(runAdminCommand("finalize-upgrade")).contains("to " + NextBuild.CLUSTER_VERSION);
       assertClusterVersion(NextBuild.CLUSTER_VERSION);
-      assertThat(runAdminCommand("finalize-upgrade")).contains("already");
+      assertThat(runAdminCommand("finalize-upgrade")).contains("already").doesNotContain("Create");
       assertPreviousBuildIsRefused();
       workload.finishRun(Duration.ZERO);
     }
