@@ -97,13 +97,12 @@ public final class RangeSearch {
       positions.andNot(file.positions());
       marks = marks.withFile(null);
     }
-    marks
-        .forEachMark(
-            (delete, position) -> {
-              if (positions.checkedRemove(position)) {
-                recordDelete(delete);
-              }
-            });
+    marks.forEachMark(
+        (delete, position) -> {
+          if (positions.checkedRemove(position)) {
+            recordDelete(delete);
+          }
+        });
     if (!positions.isEmpty()) {
       segmentRows.add(new SegmentRows(stored, positions));
       rowCount += positions.getCardinality();
