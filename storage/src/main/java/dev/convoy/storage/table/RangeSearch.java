@@ -90,14 +90,19 @@ public final class RangeSearch {
       return;
     }
     positions.and(findPositions(stored.segment(), Segment.VERSION_ORDINAL, versions));
-    stored
-        .marks()
-        .forEachMark(
-            (delete, position) -> {
-              if (positions.checkedRemove(position)) {
-                recordDelete(delete);
-              }
-            });
+    DeleteMarks marks = stored.marks();
+    MarkFile file = marks.getFile();
+    if (file != null && file.getMaxVersion() <= range.snapshotVersion()) {
+      // The file is not read, so that its corruption cannot fail the replay of a committed delete.
+      positions.andNot(file.positions());
+      marks = marks.withFile(null);
+    }
+    marks.forEachMark(
+        (delete, position) -> {
+          if (positions.checkedRemove(position)) {
+            recordDelete(delete);
+          }
+        });
     if (!positions.isEmpty()) {
       segmentRows.add(new SegmentRows(stored, positions));
       rowCount += positions.getCardinality();
