@@ -59,6 +59,8 @@ class EndedSnapshotTest {
         execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ");
         String reportPid = queryText(report, "SELECT pg_backend_pid()");
         execute(report, "INSERT INTO notes VALUES (1)");
+        // Among the holders of one version, the ages that heartbeats report would decide.
+        execute(writer, "CREATE TABLE later_version (id integer)");
         execute(cursor, "BEGIN");
         execute(cursor, "DECLARE all_scans CURSOR FOR SELECT * FROM scans");
         execute(cursor, "FETCH 10 FROM all_scans");

@@ -19,12 +19,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The rows of a running query. Read and close it on one thread at a time; cancel it from any. */
+/** The rows of a running query. Read and close it on one thread at a time; cancel or abort it from any. */
 public final class QueryExecution implements BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecution.class);
   // Nodes are also silent when the whole cluster is overloaded, and each retry adds to that.
@@ -45,6 +46,8 @@ public final class QueryExecution implements BatchSource {
   private final QueryLease lease;
   // Makes the waits outside an attempt cancellable.
   private final TaskContext waiter;
+  // Keeps abort from closing the query during a read.
+  private final ReentrantLock readLock = new ReentrantLock();
   private WithheldRows withheld;
   private final CompletableFuture<QueryStatistics> statistics = new CompletableFuture<>();
   private final StatisticsCollector collector;
@@ -53,7 +56,7 @@ public final class QueryExecution implements BatchSource {
   private int attemptCount;
   private int replanCount;
   private boolean isStarted;
-  private boolean isEnded;
+  private volatile boolean isEnded;
 
   QueryExecution(
       QueryRequest request,
@@ -71,6 +74,7 @@ public final class QueryExecution implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
+    readLock.lock();
     try {
       waiter.checkpoint();
       if (!isStarted) {
@@ -90,6 +94,8 @@ public final class QueryExecution implements BatchSource {
       waiter.getQuery().cancel(SqlException.from(e));
       close();
       throw e;
+    } finally {
+      readLock.unlock();
     }
   }
 
@@ -145,6 +151,15 @@ public final class QueryExecution implements BatchSource {
   }
 
   /**
+   * As {@link #cancel}, and also closes the root fragment, which otherwise keeps its scans and
+   * their files until the next read. Does not block.
+   */
+  public void abort(SqlException reason) {
+    cancel(reason);
+    Thread.startVirtualThread(this::close);
+  }
+
+  /**
    * Completes, never exceptionally, shortly after the last row or {@link #close}: when all nodes
    * have reported.
    */
@@ -154,8 +169,13 @@ public final class QueryExecution implements BatchSource {
 
   @Override
   public void close() {
-    withheld.close();
-    finishQuery();
+    readLock.lock();
+    try {
+      withheld.close();
+      finishQuery();
+    } finally {
+      readLock.unlock();
+    }
   }
 
   /** Prefers the replicas of other nodes. Call it before the first read. */

@@ -360,7 +360,7 @@ public final class QueryRunner {
                     .getStatistics()
                     .thenApply(statistics -> statistics.addRoundTrips(planningRequestCount, 1))
                 : execution.getStatistics());
-    snapshot.addEndListener(execution::cancel);
+    snapshot.addEndListener(execution::abort);
     context.trace().setWithheldBytes(execution::getWithheldBytes);
     return new QueryRows(
         execution::isStreaming,
