@@ -303,6 +303,8 @@ public final class ClusterNode implements Cluster {
 
   private void startBackgroundWork(ClusterConfig config, Transport transport) {
     Discovery discovery = new Discovery(transport, history, peers, heartbeats, metadataService);
+    // The first heartbeat would otherwise report no free space.
+    shardService.checkDiskSpace();
     threads.repeat(
         "discovery",
         Discovery.INTERVAL,
