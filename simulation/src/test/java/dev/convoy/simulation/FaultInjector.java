@@ -15,7 +15,8 @@ import java.util.function.BiPredicate;
 /** Injects the faults of a round, and heals each after a while. None loses a disk. */
 final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
-  private static final long MAX_FAULT_MILLIS = 20_000;
+  private static final Duration ELECTION_TIME = Duration.ofSeconds(4);
+ private static final long MAX_FAULT_MILLIS = 20_000;
   private static final long MAX_LEADER_CHANGE_MILLIS = 500;
 
   private enum Fault {
@@ -30,7 +31,9 @@ final class FaultInjector {
     CUT_LINK,
     /** Leaves the node connected to one peer, which can then still reach its deposed leaders. */
     ISOLATE_WITH_BRIDGE,
-    CUT_RANDOM_LINKS,
+    /** As the last, after a pause in which the node has not noticed the successors. */
+PAUSE_AND_ISOLATE,
+CUT_RANDOM_LINKS,
     DEPOSE_LEADERS,
     RESET_CONNECTIONS,
     STALL_CONNECTIONS,
@@ -131,12 +134,13 @@ final class FaultInjector {
           partition(
               duration,
               (from, to) -> (from == nodeId && to == peerId) || (from == peerId && to == nodeId));
-      case ISOLATE_WITH_BRIDGE -> {
-        int bridgeId =
-            nodeId == nodes.listNodeIds().getLast() ? peerId : nodes.listNodeIds().getLast();
-        partition(
-            duration,
-            (from, to) -> (from == nodeId || to == nodeId) && from != bridgeId && to != bridgeId);
+      case ISOLATE_WITH_BRIDGE -> partition(duration, isolateWithBridge(nodeId, peerId));
+      case PAUSE_AND_ISOLATE -> {
+        network.setPartition(isolateWithBridge(nodeId, peerId));
+        nodes.getProcess(nodeId).pause();
+        Thread.sleep(ELECTION_TIME);
+        nodes.getProcess(nodeId).resume();
+        partition(ELECTION_TIME, isolateWithBridge(nodeId, peerId));
       }
       case CUT_RANDOM_LINKS -> {
         long bits = random.longs(2).reduce(-1, (left, right) -> left & right);
@@ -166,6 +170,11 @@ final class FaultInjector {
       }
       case DISCONNECT_CLIENT -> drawLinks(network.listClientLinks()).forEach(Link::reset);
     }
+  }
+
+  private BiPredicate<Integer, Integer> isolateWithBridge(int nodeId, int peerId) {
+    int bridgeId = nodeId == nodes.listNodeIds().getLast() ? peerId : nodes.listNodeIds().getLast();
+    return (from, to) -> (from == nodeId || to == nodeId) && from != bridgeId && to != bridgeId;
   }
 
   private void partition(Duration duration, BiPredicate<Integer, Integer> isBlocked)
