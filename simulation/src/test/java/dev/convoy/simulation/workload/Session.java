@@ -122,20 +122,13 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** Repeats the query while the cluster is unavailable. */
+  /** Must not be repeated after a failure, which then is the previous statement. */
   Versions readVersions() throws SQLException {
-    while (true) {
-      try (PreparedStatement statement =
-              prepare("SELECT snapshot_version, commit_version FROM convoy.last_query", List.of());
-          ResultSet result = statement.executeQuery()) {
-        result.next();
-        return new Versions(result.getLong(1), result.getLong(2));
-      } catch (SQLException failure) {
-        if (SqlStates.isDisconnection(failure) || !SqlStates.isCausedByFault(failure)) {
-          throw failure;
-        }
-        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-      }
+    try (PreparedStatement statement =
+            prepare("SELECT snapshot_version, commit_version FROM convoy.last_query", List.of());
+        ResultSet result = statement.executeQuery()) {
+      result.next();
+      return new Versions(result.getLong(1), result.getLong(2));
     }
   }
 
