@@ -16,7 +16,7 @@ import java.util.function.BiPredicate;
 final class FaultInjector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration ELECTION_TIME = Duration.ofSeconds(4);
- private static final long MAX_FAULT_MILLIS = 20_000;
+  private static final long MAX_FAULT_MILLIS = 20_000;
   private static final long MAX_LEADER_CHANGE_MILLIS = 500;
 
   private enum Fault {
@@ -32,8 +32,8 @@ final class FaultInjector {
     /** Leaves the node connected to one peer, which can then still reach its deposed leaders. */
     ISOLATE_WITH_BRIDGE,
     /** As the last, after a pause in which the node has not noticed the successors. */
-PAUSE_AND_ISOLATE,
-CUT_RANDOM_LINKS,
+    PAUSE_AND_ISOLATE,
+    CUT_RANDOM_LINKS,
     DEPOSE_LEADERS,
     RESET_CONNECTIONS,
     STALL_CONNECTIONS,
