@@ -146,6 +146,8 @@ class ImportFidelityTest {
         "id;price\\n1;12,5\\n2;1,480.25 | --decimal-comma",
         "id;price\\n1;1,480\\n2;7 | --decimal-comma",
         "id\tprice\\n1\t1.480\\n2\t12,5 | --decimal-comma",
+        "id;price\\n1;1,480\\n2;1e+05 | --decimal-comma",
+        "id;price\\n1;1.480\\n2;1e+05 | --decimal-comma",
         "id,stops\\n1,\"1,2\" | --decimal-comma",
         "id,due_on\\n1,46054 | serial numbers of dates"
       })

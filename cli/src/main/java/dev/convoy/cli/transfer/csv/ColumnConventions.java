@@ -26,7 +26,10 @@ final class ColumnConventions {
 
   void addValue(String value) {
     dateOrders.removeIf(order -> !DateNormalizer.canRead(value, order));
-    separators.removeIf(separator -> !separator.canRead(value));
+    // A value without a separator, such as 1e+05 or NaN, occurs under both conventions.
+    if (value.contains(".") || value.contains(",")) {
+      separators.removeIf(separator -> !separator.canRead(value));
+    }
     // Such a value is read as a fraction without a look at the others.
     acceptsComma &= isPointAmbiguous || value.contains(",") || !DecimalSeparator.hasGroups(value);
   }
