@@ -118,6 +118,19 @@ final class SequenceCallPairTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "(SELECT currval('paired_ids'))",
+        "(SELECT lastval())",
+        "(SELECT last_value FROM paired_ids)"
+      })
+  void readsBeforeAndAfterADefault(String subquery) {
+    String sql = "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s) RETURNING *";
+    assertThat(executeWithEffect(convoy, sql.formatted(subquery)).getFirst().rows())
+        .containsExactly("21\t22\t22");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s), ((SELECT %1$s), %1$s) RETURNING *",
         "SELECT %1$s, (SELECT %1$s + 0 * id) FROM paired_names",
         "SELECT %1$s, (SELECT (SELECT %1$s))"
