@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.LocalDate;
@@ -102,6 +103,31 @@ class PreparedPlanTest {
     checkQueries(client);
     assertThatThrownBy(() -> queryPrepared(client, BY_ACCOUNT, 1, "2020-13-01", "2020-13-01"))
         .hasMessageContaining("2020-13-01");
+  }
+
+  @Test
+  void replanningAndErrorConfirmationKeepTheResultTypes() throws SQLException {
+    client.execute("ALTER TABLE orders ADD price numeric(10, 2) DEFAULT 1.25; ANALYZE orders");
+    String sorted =
+        "SELECT total, price * ? FROM orders WHERE account = ? AND day >= '2020-01-20' ORDER BY total DESC";
+    String failing =
+        "SELECT price * ? FROM orders o WHERE id = ? AND EXISTS (SELECT FROM orders WHERE account = o.account AND day >= '2020-01-20' AND 10 / (total / 1000 - 29) < 0)";
+    BigDecimal factor = new BigDecimal("1.5");
+    for (String isVerified : List.of("off", "on")) {
+      client.execute("BEGIN; SET LOCAL convoy.verify_plans = " + isVerified);
+      for (int key = 1; key < 5; key++) {
+        assertThat(queryPrepared(client, sorted, factor, key))
+            .startsWith((29_000 + key) + "|1.875");
+        assertThat(queryPrepared(client, failing, factor, key)).containsExactly("1.875");
+      }
+      client.execute(
+          "INSERT INTO orders SELECT n, 7, DATE '2020-01-25', n FROM generate_series(30000, 129999) n");
+      assertThat(queryPrepared(client, sorted, factor, 7))
+          .hasSize(100_011)
+          .startsWith("129999|1.875", "129998|1.875")
+          .endsWith("19007|1.875");
+      client.execute("ROLLBACK");
+    }
   }
 
   @Test

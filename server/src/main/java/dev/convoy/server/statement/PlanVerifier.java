@@ -11,8 +11,12 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +53,15 @@ public final class PlanVerifier {
     return observeRows(
         rows,
         hashes -> {
-          if (!rows.columns().equals(ResultColumns.of(bound))) {
-            throw createMismatch(
-                "its columns are " + rows.columns() + " instead of " + ResultColumns.of(bound));
+          // A hidden value changes the derived modifiers, which no client is told.
+          ResultColumns expected =
+              new ResultColumns(
+                  bound.columnNames(),
+                  rows.columns().types(),
+                  bound.declaredTypes(),
+                  bound.elementOids());
+          if (!rows.columns().equals(expected)) {
+            throw createMismatch("its columns are " + rows.columns() + " instead of " + expected);
           }
           if (expectedHashes != null && !expectedHashes.equals(hashes)) {
             throw createMismatch(
@@ -96,9 +106,25 @@ public final class PlanVerifier {
 
   private static boolean tryAddHashes(Batch batch, Multiset<Long> hashes) {
     if (hashes.size() <= MAX_ROW_COUNT) {
-      hashes.addAll(Longs.asList(new RowHasher().hashRows(batch)));
+      hashes.addAll(Longs.asList(new RowHasher().hashRows(widenNumerics(batch))));
     }
     return hashes.size() <= MAX_ROW_COUNT;
+  }
+
+  /** The hash of a numeric depends on its type's precision, in which two plans can differ. */
+  private static Batch widenNumerics(Batch batch) {
+    List<SqlType> types =
+        batch.getTypes().stream()
+            .map(type -> type.kind() == TypeKind.NUMERIC ? SqlType.NUMERIC : type)
+            .toList();
+    if (types.equals(batch.getTypes())) {
+      return batch;
+    }
+    BatchBuilder rows = new BatchBuilder(types);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      rows.appendValues(batch.getRow(row));
+    }
+    return rows.toBatch();
   }
 
   /** Passes the hashes of {@code rows} to {@code check} after the last of them. */

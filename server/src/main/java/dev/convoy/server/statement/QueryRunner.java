@@ -61,8 +61,11 @@ public final class QueryRunner {
     return createSelectResult(ResultColumns.of(query), openRows(query));
   }
 
-  /** Runs {@code selected}, and binds {@code query} only if it needs another plan. */
-  StatementResult.Rows runSelect(SelectedPlan selected, Supplier<BoundQuery> query) {
+  /** Runs {@code selected}, and calls {@code binder} only if it needs another plan. */
+  StatementResult.Rows runSelect(SelectedPlan selected, Supplier<BoundQuery> binder) {
+    // The binder derives a narrower numeric type from a constant than from a hidden value.
+    Supplier<BoundQuery> query =
+        Suppliers.memoize(() -> binder.get().castColumns(selected.columns().types()));
     AdaptivePlan plan =
         createAdaptivePlan(
             selected.plan(),
