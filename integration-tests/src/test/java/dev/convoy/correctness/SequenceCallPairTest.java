@@ -123,8 +123,8 @@ final class SequenceCallPairTest {
         "(SELECT last_value FROM paired_ids)"
       })
   void readsBeforeAndAfterADefault(String subquery) {
-    String sql = "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s) RETURNING *";
-    assertThat(executeWithEffect(convoy, sql.formatted(subquery)).getFirst().rows())
+    String sql = "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s) RETURNING *".formatted(subquery);
+    assertThat(executeWithEffect(convoy, sql).getFirst().rows())
         .containsExactly("21\t22\t22");
   }
 
