@@ -123,9 +123,9 @@ final class SequenceCallPairTest {
         "(SELECT last_value FROM paired_ids)"
       })
   void readsBeforeAndAfterADefault(String subquery) {
-    String sql = "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s) RETURNING *".formatted(subquery);
-    assertThat(executeWithEffect(convoy, sql).getFirst().rows())
-        .containsExactly("21\t22\t22");
+    String sql =
+        "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s) RETURNING *".formatted(subquery);
+    assertThat(executeWithEffect(convoy, sql).getFirst().rows()).containsExactly("21\t22\t22");
   }
 
   @ParameterizedTest
