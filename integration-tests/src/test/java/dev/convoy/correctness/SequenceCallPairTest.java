@@ -131,6 +131,17 @@ final class SequenceCallPairTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "(22 IN (SELECT currval('paired_ids')))::integer",
+        "(WITH calls AS MATERIALIZED (SELECT lastval() AS a) SELECT a FROM calls)"
+      })
+  void refusesAReadThatCannotFollowADefault(String value) {
+    String sql = "INSERT INTO paired_defaults (b) VALUES (" + value + ")";
+    assertThat(executeWithEffect(convoy, sql).getFirst().getSqlState()).isEqualTo("0A000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s), ((SELECT %1$s), %1$s) RETURNING *",
         "SELECT %1$s, (SELECT %1$s + 0 * id) FROM paired_names",
         "SELECT %1$s, (SELECT (SELECT %1$s))"

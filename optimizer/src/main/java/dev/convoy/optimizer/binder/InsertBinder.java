@@ -141,12 +141,10 @@ final class InsertBinder {
     writes.scope.block().lacksFromClause = false;
     PlanBuilder builder = PlanBuilder.createSingleRow(context);
     Predicate<Expression> hasOrderedCall =
-        rows.size() == 1 && builder.ordersSubqueries(rows.getFirst())
-            ? context.deferredValues::dependsOnSequence
-            : context.deferredValues::containsSequenceCall;
+        context.deferredValues::dependsOnSequence;
     if (rows.size() == 1 && rows.getFirst().stream().anyMatch(hasOrderedCall)) {
       // The values are left unprojected, so that they and the defaults make their calls in the
-      // order of the table's columns.
+      // order of the table's columns. A subquery that cannot keep that order is then refused.
       List<Expression> row =
           rows.getFirst().stream()
               .map(value -> hasOrderedCall.test(value) ? value : builder.prepareExpression(value))

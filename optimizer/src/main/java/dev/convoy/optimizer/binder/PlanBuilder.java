@@ -200,7 +200,7 @@ final class PlanBuilder {
    * plan has at most one row, simple uncorrelated subqueries keep their order too.
    */
   List<Expression> prepareResults(List<Expression> values) {
-    orderedResults = context.hasSequenceCall ? findOrderedResults(values) : Set.of();
+    orderedResults = findOrderedResults(values);
     context.orderedSubqueryResults.addAll(orderedResults);
     List<Expression> prepared = prepareExpressions(values);
     orderedResults = Set.of();
@@ -208,19 +208,13 @@ final class PlanBuilder {
   }
 
   /**
-   * Returns whether {@link #prepareResults} would order a subquery of {@code values}, if the
-   * statement has a sequence call. That of a column's default may not be bound yet.
-   */
-  boolean ordersSubqueries(List<Expression> values) {
-    return values.stream().anyMatch(context.deferredValues::containsDeferredValue)
-        && !findOrderedResults(values).isEmpty();
-  }
-
-  /**
    * Returns no column unless all subqueries with sequence calls can be ordered. Any subquery can
    * fail, so it is ordered too before a setval, which no rollback undoes.
    */
   private Set<Column> findOrderedResults(List<Expression> values) {
+    if (!context.hasSequenceCall) {
+      return Set.of();
+    }
     DeferredValues deferredValues = context.deferredValues;
     int setvalIndex = findLastIndex(values, Expressions::setsSequence);
     Set<Column> results = new HashSet<>();
