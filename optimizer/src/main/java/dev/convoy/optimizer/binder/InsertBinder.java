@@ -140,8 +140,7 @@ final class InsertBinder {
     // ON CONFLICT and RETURNING have the same block.
     writes.scope.block().lacksFromClause = false;
     PlanBuilder builder = PlanBuilder.createSingleRow(context);
-    Predicate<Expression> hasOrderedCall =
-        context.deferredValues::dependsOnSequence;
+    Predicate<Expression> hasOrderedCall = context.deferredValues::dependsOnSequence;
     if (rows.size() == 1 && rows.getFirst().stream().anyMatch(hasOrderedCall)) {
       // The values are left unprojected, so that they and the defaults make their calls in the
       // order of the table's columns. A subquery that cannot keep that order is then refused.
