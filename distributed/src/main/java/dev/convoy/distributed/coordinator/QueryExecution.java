@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The rows of a running query. Read and close it on one thread at a time; cancel or abort it from any. */
+/**
+ * The rows of a running query. Read and close it on one thread at a time; cancel or abort it from
+ * any.
+ */
 public final class QueryExecution implements BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecution.class);
   // Nodes are also silent when the whole cluster is overloaded, and each retry adds to that.
