@@ -181,6 +181,7 @@
 
 - [Differential testing against PostgreSQL](testing/differential_testing.md)
 - [The history check](testing/history_check.md)
+- [A seeded simulation of the write path](testing/simulation.md)
 - [Ports in tests](testing/test_ports.md)
 - [Verifying reused and remote plans](testing/verifying_reused_plans.md)
 

@@ -35,7 +35,10 @@ final class WriteSimulation implements Database {
   /** Above the longest fault, and below the timeout of a wait for a row. */
   private static final Duration SUSPICIOUS_STALL = Duration.ofSeconds(45);
 
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  /** Threads that keep waking each other would take hours to reach a timeout in virtual time. */
+ private static final long MAX_ROUND_STEP_COUNT = 8_000_000;
+
+ private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final World world;
   private final SplittableRandom random;
@@ -141,10 +144,14 @@ final class WriteSimulation implements Database {
       threads.add(
           world.startThread("client" + index, new Client(this, round, world.createRandom())::run));
     }
-    boolean hasLoggedWaits = false;
+    long firstStep = world.getScheduler().getStepCount();
+ boolean hasLoggedWaits = false;
     for (Thread thread : threads) {
       while (!thread.join(POLL_INTERVAL)) {
-        long stallNanos = System.nanoTime() - round.getProgressNanos();
+        if (world.getScheduler().getStepCount() - firstStep > MAX_ROUND_STEP_COUNT) {
+ throw world.createHangError("a livelock: the round has taken over " + MAX_ROUND_STEP_COUNT + " steps");
+}
+ long stallNanos = System.nanoTime() - round.getProgressNanos();
         if (!hasLoggedWaits && stallNanos > SUSPICIOUS_STALL.toNanos()) {
           hasLoggedWaits = true;
           logWaits();
