@@ -44,9 +44,10 @@ class EnvironmentRulesTest {
 
   @Test
   void usesNoThreadOutsideTheScheduler() {
- noClasses()
- // The command starts it for the JVM's own carriers, so no simulated node does.
- .that().doNotBelongToAnyOf(CarrierMonitor.class)
+    noClasses()
+        // The command starts it for the JVM's own carriers, so no simulated node does.
+        .that()
+        .doNotBelongToAnyOf(CarrierMonitor.class)
         .should()
         .beAssignableTo(Thread.class)
         .orShould()

@@ -36,9 +36,9 @@ final class WriteSimulation implements Database {
   private static final Duration SUSPICIOUS_STALL = Duration.ofSeconds(45);
 
   /** Threads that keep waking each other would take hours to reach a timeout in virtual time. */
- private static final long MAX_ROUND_STEP_COUNT = 8_000_000;
+  private static final long MAX_ROUND_STEP_COUNT = 8_000_000;
 
- private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final World world;
   private final SplittableRandom random;
@@ -145,13 +145,14 @@ final class WriteSimulation implements Database {
           world.startThread("client" + index, new Client(this, round, world.createRandom())::run));
     }
     long firstStep = world.getScheduler().getStepCount();
- boolean hasLoggedWaits = false;
+    boolean hasLoggedWaits = false;
     for (Thread thread : threads) {
       while (!thread.join(POLL_INTERVAL)) {
         if (world.getScheduler().getStepCount() - firstStep > MAX_ROUND_STEP_COUNT) {
- throw world.createHangError("a livelock: the round has taken over " + MAX_ROUND_STEP_COUNT + " steps");
-}
- long stallNanos = System.nanoTime() - round.getProgressNanos();
+          throw world.createHangError(
+              "a livelock: the round has taken over " + MAX_ROUND_STEP_COUNT + " steps");
+        }
+        long stallNanos = System.nanoTime() - round.getProgressNanos();
         if (!hasLoggedWaits && stallNanos > SUSPICIOUS_STALL.toNanos()) {
           hasLoggedWaits = true;
           logWaits();
