@@ -80,9 +80,12 @@ final class S3Store implements ObjectStore {
                         : AwsSessionCredentials.create(
                             keys.keyId(), keys.secretKey(), keys.sessionToken())))
             .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(CONNECT_TIMEOUT)
-                    .socketTimeout(READ_TIMEOUT))
+                defaults ->
+                    new DisconnectingClient(
+                        UrlConnectionHttpClient.builder()
+                            .connectionTimeout(CONNECT_TIMEOUT)
+                            .socketTimeout(READ_TIMEOUT)
+                            .buildWithDefaults(defaults)))
             // Several other servers refuse or misread the trailing checksums that the SDK would
             // send.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

@@ -13,14 +13,15 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.RepeatedTest;
 
 /** A cancellation ends an upload as its timeout does. */
 final class StalledUploadTest {
   /** More than the buffers of both sockets hold. */
   private static final int OBJECT_BYTES = 32 << 20;
 
-  @Test
+  /** The interrupt finds the upload in a write, or between two. */
+  @RepeatedTest(30)
   void endsAnUploadThatTheServerDoesNotRead() throws Exception {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
         ObjectStore store =
@@ -48,6 +49,7 @@ final class StalledUploadTest {
         assertThat(uploader.join(Duration.ofMinutes(1))).isTrue();
         assertThatThrownBy(upload::get).hasCauseInstanceOf(SqlException.class);
         // This returns only once the client has closed the connection.
+        connection.setSoTimeout(60_000);
         var _ = request.transferTo(Writer.nullWriter());
       }
     }
