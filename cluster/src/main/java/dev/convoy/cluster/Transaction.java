@@ -106,7 +106,7 @@ public interface Transaction extends AutoCloseable {
   /**
    * Adds {@code upsert} to the write buffer, whose flush locks and reads its rows. The caller must
    * not change its input afterwards. Returns false, and does nothing, under REPEATABLE READ or a
-   * lock timeout, if a key repeats, or if an index could refuse a row.
+   * lock timeout, if a key repeats, or if an index is uncommitted or could refuse a row.
    */
   boolean tryDeferUpsert(DeferredUpsert upsert);
 

@@ -205,6 +205,24 @@ final class DeferredUpsertTest {
     client.assertFails("55P03", flushingSql);
   }
 
+  /** The spread keys of a new index are a schema change, which must last as long as their rows. */
+  @Test
+  void keepsTheSpreadKeysOfANewIndexAfterALaterRollback() throws SQLException {
+    client.execute(
+        """
+        BEGIN;
+        TRUNCATE parcels;
+        INSERT INTO parcels SELECT id, CASE WHEN id % 10 > 0 THEN 'new' ELSE id::text END FROM generate_series(1, 16000) id
+        ON CONFLICT (id) DO UPDATE SET status = excluded.status;
+        SAVEPOINT later;
+        SELECT count(*) FROM parcels;
+        ROLLBACK TO later;
+        COMMIT""");
+
+    assertThat(other.queryValue(COUNT_NEW)).isEqualTo("14400");
+    assertThat(other.execute("DELETE FROM parcels WHERE id <= 100")).isEqualTo(100);
+  }
+
   @Test
   void releasesOnlyTheRowsOfARolledBackUpsertAfterAJointFlush() throws SQLException {
     client.execute("BEGIN; " + UPSERT + "; SAVEPOINT later");

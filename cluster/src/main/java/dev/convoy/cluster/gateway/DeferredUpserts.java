@@ -32,7 +32,7 @@ record DeferredUpserts(
     return !context.isRepeatableRead()
         && !context.getLockWaits().hasLockTimeout()
         && upsert.getRowCount() <= WriteBuffer.getMaxStatementRowCount()
-        && listIndexes(table).stream().allMatch(index -> acceptsAnyRow(table, index.descriptor()))
+        && listIndexes(table).stream().allMatch(index -> allowsDeferral(table, index.descriptor()))
         && new KeyIndex(upsert.selectKeys()).getDuplicateRow() == KeyIndex.NOT_FOUND;
   }
 
@@ -40,8 +40,13 @@ record DeferredUpserts(
     return schema.getSchema().listIndexes(table.tableId());
   }
 
-  private boolean acceptsAnyRow(TableDescriptor table, IndexDescriptor index) {
+  /**
+   * The spread keys of an uncommitted index are a schema change of this transaction. The rollback
+   * of the flushing statement would discard them, and keep the rows that they have routed.
+   */
+  private boolean allowsDeferral(TableDescriptor table, IndexDescriptor index) {
     return !index.isUnique()
+        && context.getCommittedSchema().findIndex(index.getIndexId()).isPresent()
         && (index.predicateSql() == null
             || (index.hasCurrentPredicate()
                 && !ExpressionFailures.needsGuard(
