@@ -384,7 +384,7 @@ final class RowLockRequest {
       if (part.hasUnsentRelease) {
         sendRelease(part);
       }
-    } else if (contention.attempt() == part.attempt
+    } else if ((contention.attempt() == part.attempt || part.progress == Progress.GRANTED)
         && contention.waiterRank() < rank
         && parts.values().stream()
             .anyMatch(other -> other != part && other.progress != Progress.GRANTED)) {

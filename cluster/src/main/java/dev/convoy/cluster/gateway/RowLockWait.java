@@ -33,6 +33,9 @@ final class RowLockWait implements AutoCloseable {
   /** Most waits end sooner, and so cost no deadlock probe. */
   private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A holder with a higher rank yields much sooner, unless its leader cannot reach it. */
+  private static final long YIELD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** One more than a leader lists would go unnoticed. */
   private static final int MAX_OVERTAKEN_COUNT = RowLockProtocol.MAX_BLOCKER_COUNT - 1;
 
@@ -162,11 +165,12 @@ final class RowLockWait implements AutoCloseable {
           continue;
         }
         holders.add(blocker.holder());
-        if (hold instanceof Hold.Acquiring(long rank, _) && rank > ownRank) {
+        if (hold instanceof Hold.Acquiring(long rank, _) && rank > ownRank && System.nanoTime() - startNanos < YIELD_TIMEOUT_NANOS) {
           continue;
         }
         if (!(hold instanceof Hold.Acquiring(long rank, boolean mayBeOvertaken))
             || !mayBeOvertaken
+            || rank > ownRank
             || overtaken.size() == MAX_OVERTAKEN_COUNT) {
           request.markBlocked(groupId);
           return new Inspection(holders, blocker);

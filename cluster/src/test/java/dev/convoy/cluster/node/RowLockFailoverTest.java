@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import java.util.stream.LongStream;
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -218,6 +219,16 @@ final class RowLockFailoverTest {
       assertThat(rows).succeedsWithin(TIMEOUT).isEqualTo(Map.of(0L, 0L));
     }
     TestCluster.waitUntil("no lock is left", () -> cluster.sumMetric("convoy_row_lock_bytes") == 0);
+  }
+
+  @Test
+  void refusesLocksBeyondTheMemoryLimit() {
+    try (Transaction transaction = accounts.begin(1)) {
+      assertFailsWith(
+          SqlState.OUT_OF_MEMORY,
+          () -> accounts.lock(transaction, LongStream.range(0, 400_000).toArray()));
+      assertThat(cluster.sumMetric("convoy_row_lock_bytes")).isZero();
+    }
   }
 
   @Test

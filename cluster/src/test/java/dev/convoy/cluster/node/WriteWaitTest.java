@@ -1,5 +1,8 @@
 package dev.convoy.cluster.node;
 
+import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.Transaction;
@@ -89,6 +92,30 @@ final class WriteWaitTest {
         .succeedsWithin(TIMEOUT)
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(olderCommit).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  /** Each of two gateways misses the notices of one leader, so neither is asked to yield. */
+  @Test
+  void completesOverlappingRequestsAcrossFailedLink() {
+    cluster = new TestCluster(directory, 3, 6, 3);
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    cluster.cutLink(1, 2);
+    long[] ids = LongStream.range(0, 60).toArray();
+    List<CompletableFuture<SqlState>> writers = new ArrayList<>();
+    for (int nodeId : new int[] {1, 2}) {
+      writers.add(
+          start(
+              () -> {
+                for (int round = 0; round < 3; round++) {
+                  try (Transaction transaction = accounts.begin(nodeId)) {
+                    accounts.lock(transaction, ids);
+                  }
+                }
+              }));
+    }
+    for (CompletableFuture<SqlState> writer : writers) {
+      assertThat(writer).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+    }
   }
 
   @ParameterizedTest
