@@ -33,6 +33,6 @@ The 99th percentile of the latency fell as well, from 13 hold times to 7 in the 
 - **Moving the youngest member of a cycle to the back.** I expected the deadlock probes to end every cycle that passes through an incomplete request. In 2 of 8 simulated seeds, the transaction that the others waited for was always the one that moved.
   Now a holder takes a rank below those of its waiters, which needs no probe. The simulated time of the six other seeds fell from 366 s to 196 s.
 - **Dropping the lock of a checked row at its grant.** `ON CONFLICT DO NOTHING` got the key from a waiting batch, released it, and was refused again, without end. It now waits once for each such key.
-- **Locking every key before evaluating.** Three tests showed waits that PostgreSQL does not have: for a row that the condition excludes, before the error of an invalid proposed row, and of writers behind a `DO NOTHING` that waits.
+- **Locking every key before evaluating.** Tests showed waits that PostgreSQL does not have: for a row that a condition of `UPDATE` or `MERGE` excludes, before the error of an invalid proposed row, and of writers behind a `DO NOTHING` that waits.
   A statement now reads its snapshot before a long wait, and drops the keys that it does not need.
 - **A query limit of 0 refuses every reservation.** I copied that call from the local plans, and every retry locked its table. The same call had sent each write by key above 256 kB to the optimizer, which explains the slow batches of 5,000 rows.

@@ -97,6 +97,9 @@ class RowLockQueueTest {
       SAVEPOINT s; DELETE FROM berths WHERE id = 1; ROLLBACK TO s | DELETE FROM berths WHERE id = 1 | 1
       INSERT INTO berths VALUES (200, 0) | UPDATE berths SET n = 1 WHERE id IN (1, 200) | 1
       UPDATE berths SET n = 7 WHERE id = 1 | DELETE FROM berths WHERE id = 1 AND n = 7 | 0
+      DELETE FROM berths WHERE id = 1 | MERGE INTO berths USING (VALUES (1), (200)) s(k) ON id = k WHEN NOT MATCHED THEN INSERT VALUES (k, 0) | 1
+      UPDATE berths SET n = 7 WHERE id = 1 | MERGE INTO berths USING (VALUES (1), (2)) s(k) ON id = k WHEN MATCHED AND id + n = 2 THEN DELETE | 1
+      INSERT INTO berths VALUES (200, 0) | MERGE INTO berths USING (VALUES (1), (200)) s(k) ON id = k WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND k < 0 THEN INSERT VALUES (k, 0) | 1
       """)
   void waitsForNoRowThatItDoesNotChange(String openSql, String sql, long expectedRowCount)
       throws SQLException {

@@ -70,6 +70,7 @@ final class LocalPlanBuilder {
     steps.add(
         (rows, run) -> {
           int[] selected = condition.selectRows(rows, run);
+ run.retainRows(selected);
           return selected.length == rows.getRowCount()
               ? rows
               : selector.selectRows(rows, selected, selected.length);
@@ -86,7 +87,6 @@ final class LocalPlanBuilder {
             scan,
             keys,
             match.residual().equals(Constant.TRUE) ? null : compileCondition(match.residual()),
-            Expressions.isVolatile(match.residual()),
             isOuter));
     return this;
   }

@@ -1,5 +1,7 @@
 package dev.convoy.server.local;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -43,6 +45,7 @@ final class LocalRun {
   private boolean hasReadSnapshot;
   private boolean hasChangedRows;
   private int lockedKeyCount;
+  private int @Nullable [] trackedLabels;
   private long byteCount;
 
   LocalRun(
@@ -115,6 +118,25 @@ final class LocalRun {
    */
   Set<Long> getSeenHashes(Object step) {
     return hashesByStep.computeIfAbsent(step, _ -> new HashSet<>());
+  }
+
+  /** {@code labels} has a number for each row that enters the next step. */
+  void startTracking(int[] labels) {
+    trackedLabels = labels;
+  }
+
+  /** Call when a step keeps only {@code rows} of its input. */
+  void retainRows(int[] rows) {
+    if (trackedLabels != null) {
+      trackedLabels = LookupJoin.selectElements(trackedLabels, rows);
+    }
+  }
+
+  /** Returns the labels of the rows that have left the last step. */
+  int[] finishTracking() {
+    int[] labels = requireNonNull(trackedLabels);
+    trackedLabels = null;
+    return labels;
   }
 
   void clearSeenHashes() {

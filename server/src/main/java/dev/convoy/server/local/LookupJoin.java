@@ -32,7 +32,6 @@ record LookupJoin(
     Scan scan,
     LocalPlan.Step keys,
     LookupJoin.@Nullable Condition residual,
-    boolean isResidualVolatile,
     boolean isOuter)
     implements LocalPlan.Step {
   /** A compiled predicate. */
@@ -96,13 +95,13 @@ record LookupJoin(
     }
 
     int[] selectMatchedRows(
-        int inputIndex, int[] matches, @Nullable Condition condition, LocalRun run) {
+        int inputIndex, int[] matches, LocalRun run) {
       int[] rows = selectRows(matches.length, row -> matches[row] != KeyIndex.NOT_FOUND);
-      return condition == null || rows.length == 0
+      return residual == null || rows.length == 0
           ? rows
           : selectElements(
               rows,
-              condition.selectRows(
+              residual.selectRows(
                   createPairs(probe.inputs().get(inputIndex), rows, found.toBatch(), matches),
                   run));
     }
@@ -186,7 +185,7 @@ record LookupJoin(
     Matches matches = new Matches(probe);
     Supplier<Batch> neededKeys =
         switch (locking) {
-          case NONE, CHANGE -> isOuter ? null : () -> findSelectedKeys(probe, run);
+          case NONE, CHANGE -> () -> findChangedKeys(matches, laterSteps, run);
           case UPSERT ->
               () -> {
                 checkProposedRows(probe, laterSteps, run);
@@ -236,27 +235,42 @@ record LookupJoin(
             distinctKeys.getRowCount(), key -> matches.foundIndexes[key] == KeyIndex.NOT_FOUND));
   }
 
-  /** As in PostgreSQL, a statement waits only for the rows that it selects in its snapshot. */
-  private Batch findSelectedKeys(Probe probe, LocalRun run) {
-    Matches matches = lookUpRows(probe, run);
-    BitSet needed = new BitSet();
+  /**
+   * As in PostgreSQL, a statement waits only for the rows that it would change in its snapshot.
+   * Returns their keys, and adds the other rows of the snapshot to {@code unchanged}.
+   */
+  private Batch findChangedKeys(Matches unchanged, UnaryOperator<Batch> laterSteps, LocalRun run) {
+    Probe probe = unchanged.probe;
+    Matches snapshot = lookUpRows(probe, run);
+    BitSet changed = new BitSet();
     for (int index = 0; index < probe.inputs().size(); index++) {
-      for (int row :
-          matches.selectMatchedRows(
-              index, matches.listMatches(index), isResidualVolatile ? null : residual, run)) {
-        needed.set(probe.keyIndexes().get(index)[row]);
-      }
+      run.startTracking(probe.keyIndexes().get(index));
+      var _ = laterSteps.apply(joinRows(snapshot, index, run));
+      Arrays.stream(run.finishTracking())
+          .filter(key -> key != KeyIndex.NOT_FOUND)
+          .forEach(changed::set);
+    }
+    run.clearSeenHashes();
+    int[] unchangedKeys =
+        selectRows(
+            snapshot.foundIndexes.length,
+            key -> !changed.get(key) && snapshot.foundIndexes[key] != KeyIndex.NOT_FOUND);
+    if (unchangedKeys.length > 0) {
+      Batch found = snapshot.found.toBatch();
+      unchanged.addRows(
+          copyRows(found, found.getTypes(), selectElements(snapshot.foundIndexes, unchangedKeys)), run);
     }
     Batch distinctKeys = probe.distinctKeys();
-    return copyRows(distinctKeys, distinctKeys.getTypes(), needed.stream().toArray());
+    return copyRows(distinctKeys, distinctKeys.getTypes(), changed.stream().toArray());
   }
 
   private Batch joinRows(Matches all, int inputIndex, LocalRun run) {
     Batch rows = all.probe.inputs().get(inputIndex);
     BatchBuilder found = all.found;
     int[] matches = all.listMatches(inputIndex);
-    int[] matchedRows = all.selectMatchedRows(inputIndex, matches, residual, run);
+    int[] matchedRows = all.selectMatchedRows(inputIndex, matches, run);
     if (!isOuter || matchedRows.length == matches.length) {
+      run.retainRows(matchedRows);
       return createPairs(rows, matchedRows, found.toBatch(), matches);
     }
 
@@ -301,7 +315,7 @@ record LookupJoin(
     return Arrays.copyOf(rows, count);
   }
 
-  private static int[] selectElements(int[] values, int[] indexes) {
+  static int[] selectElements(int[] values, int[] indexes) {
     int[] selected = new int[indexes.length];
     Arrays.setAll(selected, index -> values[indexes[index]]);
     return selected;
