@@ -118,6 +118,30 @@ final class SequenceCallPairTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "(SELECT currval('paired_ids'))",
+        "(SELECT lastval())",
+        "(SELECT last_value FROM paired_ids)"
+      })
+  void readsBeforeAndAfterADefault(String subquery) {
+    String sql =
+        "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s) RETURNING *".formatted(subquery);
+    assertThat(executeWithEffect(convoy, sql).getFirst().rows()).containsExactly("21\t22\t22");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(22 IN (SELECT currval('paired_ids')))::integer",
+        "(WITH calls AS MATERIALIZED (SELECT lastval() AS a) SELECT a FROM calls)"
+      })
+  void refusesAReadThatCannotFollowADefault(String value) {
+    String sql = "INSERT INTO paired_defaults (b) VALUES (" + value + ")";
+    assertThat(executeWithEffect(convoy, sql).getFirst().getSqlState()).isEqualTo("0A000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "INSERT INTO paired_defaults (a, b) VALUES (%1$s, %1$s), ((SELECT %1$s), %1$s) RETURNING *",
         "SELECT %1$s, (SELECT %1$s + 0 * id) FROM paired_names",
         "SELECT %1$s, (SELECT (SELECT %1$s))"
