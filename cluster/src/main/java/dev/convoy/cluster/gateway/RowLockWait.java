@@ -165,7 +165,9 @@ final class RowLockWait implements AutoCloseable {
           continue;
         }
         holders.add(blocker.holder());
-        if (hold instanceof Hold.Acquiring(long rank, _) && rank > ownRank && System.nanoTime() - startNanos < YIELD_TIMEOUT_NANOS) {
+        if (hold instanceof Hold.Acquiring(long rank, _)
+            && rank > ownRank
+            && System.nanoTime() - startNanos < YIELD_TIMEOUT_NANOS) {
           continue;
         }
         if (!(hold instanceof Hold.Acquiring(long rank, boolean mayBeOvertaken))

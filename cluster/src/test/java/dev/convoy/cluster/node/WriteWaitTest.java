@@ -1,8 +1,5 @@
 package dev.convoy.cluster.node;
 
-import java.util.stream.LongStream;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.Transaction;
@@ -10,9 +7,12 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

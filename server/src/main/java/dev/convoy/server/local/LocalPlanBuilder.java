@@ -70,7 +70,7 @@ final class LocalPlanBuilder {
     steps.add(
         (rows, run) -> {
           int[] selected = condition.selectRows(rows, run);
- run.retainRows(selected);
+          run.retainRows(selected);
           return selected.length == rows.getRowCount()
               ? rows
               : selector.selectRows(rows, selected, selected.length);

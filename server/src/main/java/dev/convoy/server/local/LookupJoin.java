@@ -29,10 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param residual the rest of the join condition, if there is one
  */
 record LookupJoin(
-    Scan scan,
-    LocalPlan.Step keys,
-    LookupJoin.@Nullable Condition residual,
-    boolean isOuter)
+    Scan scan, LocalPlan.Step keys, LookupJoin.@Nullable Condition residual, boolean isOuter)
     implements LocalPlan.Step {
   /** A compiled predicate. */
   interface Condition {
@@ -94,8 +91,7 @@ record LookupJoin(
       return matches;
     }
 
-    int[] selectMatchedRows(
-        int inputIndex, int[] matches, LocalRun run) {
+    int[] selectMatchedRows(int inputIndex, int[] matches, LocalRun run) {
       int[] rows = selectRows(matches.length, row -> matches[row] != KeyIndex.NOT_FOUND);
       return residual == null || rows.length == 0
           ? rows
@@ -258,7 +254,8 @@ record LookupJoin(
     if (unchangedKeys.length > 0) {
       Batch found = snapshot.found.toBatch();
       unchanged.addRows(
-          copyRows(found, found.getTypes(), selectElements(snapshot.foundIndexes, unchangedKeys)), run);
+          copyRows(found, found.getTypes(), selectElements(snapshot.foundIndexes, unchangedKeys)),
+          run);
     }
     Batch distinctKeys = probe.distinctKeys();
     return copyRows(distinctKeys, distinctKeys.getTypes(), changed.stream().toArray());
