@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -218,6 +219,16 @@ final class RowLockFailoverTest {
       assertThat(rows).succeedsWithin(TIMEOUT).isEqualTo(Map.of(0L, 0L));
     }
     TestCluster.waitUntil("no lock is left", () -> cluster.sumMetric("convoy_row_lock_bytes") == 0);
+  }
+
+  @Test
+  void refusesLocksBeyondTheMemoryLimit() {
+    try (Transaction transaction = accounts.begin(1)) {
+      assertFailsWith(
+          SqlState.OUT_OF_MEMORY,
+          () -> accounts.lock(transaction, LongStream.range(0, 400_000).toArray()));
+      assertThat(cluster.sumMetric("convoy_row_lock_bytes")).isZero();
+    }
   }
 
   @Test

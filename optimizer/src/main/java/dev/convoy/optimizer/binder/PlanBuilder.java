@@ -207,11 +207,6 @@ final class PlanBuilder {
     return prepared;
   }
 
-  /** Returns whether {@link #prepareResults} would order a subquery of {@code values}. */
-  boolean ordersSubqueries(List<Expression> values) {
-    return !findOrderedResults(values).isEmpty();
-  }
-
   /**
    * Returns no column unless all subqueries with sequence calls can be ordered. Any subquery can
    * fail, so it is ordered too before a setval, which no rollback undoes.
