@@ -9,8 +9,8 @@ For that, the import derived collations a second time, on the parse tree and wit
 ## Decision
 
 - **Null is the cluster's default,** which changes only while no table, view, domain or function exists. A cluster with released data has no stored default, so its nulls still mean `C`.
-- **A collation that equals the default is stored as null.** Each cluster then has one other collation, which overrides the default. The existing rule for types, that a collation wins over null, is PostgreSQL's rule for implicit collations in both kinds of cluster.
-  Subqueries, views, joins and aggregates needed no change. Only a domain keeps the name, because a cast to it replaces its operand's collation.
+- **A named collation is stored even if it equals the default,** and a conflict of two gives null. The existing rule for types, that a collation wins over null, is PostgreSQL's rule for implicit collations.
+  Subqueries, views, joins and aggregates needed no change.
 - **The strength is kept by term** in `Collations`, which assigns each term's collation from its operands after it is bound. A function call has one collation for its parameters and its result.
 - **An upgraded cluster keeps its rules** as the default `C.legacy`. Release 0.3.1 has stored `COALESCE(x COLLATE "C")` in domain checks precisely because its clauses do not propagate, and its import wrote clauses for those rules.
 - **A partial index stores the default,** since its predicate is bound without a catalog.
@@ -35,7 +35,8 @@ Its first complete run, with `en_US.utf8`, had 5 mismatches in 440 statements. T
 - A subquery below a cast to text is bound on a path of its own, which recorded no collation.
 - An untyped literal beside a `name` becomes a constant of that type, and so has `C`. I had assumed that such a literal never decides.
 - **A conflict is not always an error.** I had assumed that it is, which makes storing the default's name as null exact. But a subquery or `UNION ALL` returns text without a collation, which then yields to any other, and a quoted body gives its parameters the collations of their types.
-  Convoy takes the collation that is not the default. This needs `C` and `C.utf8` by name in one operation, and remains a documented difference; the generator avoids it. Closing it needs the name on columns, and a third value in types.
+  The first version stored that name as null, so it took the collation that is not the default, and a policy could show a hidden row. Types now keep the name. They need no third value, because text without a collation behaves as the default wherever PostgreSQL answers.
+  A cast between collations costs nothing: the plans of a key lookup and of a co-located join were the same with and without it.
 
 Two further seeds compared 1,714 statements under `C` and 1,731 under `en_US.utf8`. The second had two mismatches, and none after these changes:
 a cast of `ARRAY[...]` imposes its domain's collation only on the elements that it converts; and the test creates materialized views `WITH NO DATA`, since PostgreSQL gave one that was created with data another collation than the view of the same query.

@@ -166,9 +166,6 @@ record CollationGenerator(Random random) {
           "(# || 'ü') ILIKE ANY (ARRAY['%Ü' || left(#, 0)])",
           "(# || 'ü') SIMILAR TO '%[[:alpha:]]'");
 
-  private static final Pattern ASCII_SOURCE =
-      Pattern.compile("\"C\"|ascii|name|\\blogin|port|\\bcode|_code\\(|handle|y FROM");
-  private static final Pattern UNICODE_SOURCE = Pattern.compile("utf8|unicode|word");
   private static final Pattern OPERAND = Pattern.compile("#");
 
   /** What an expression may contain. Each level includes the previous ones. */
@@ -206,12 +203,7 @@ record CollationGenerator(Random random) {
     // The predicate of an index cannot cast to a domain.
     boolean isRefused =
         scope == Scope.ROW && template.matches(".*::(code|label|port|word|handle).*");
-    // A subquery or a user's function hides a conflict of collations, which Convoy does not track.
-    boolean mayHideConflict =
-        !OPERATIONS.contains(template)
-            && ASCII_SOURCE.matcher(text).find()
-            && UNICODE_SOURCE.matcher(text).find();
-    return isRefused || mayHideConflict ? generateText(scope, depth) : text;
+    return isRefused ? generateText(scope, depth) : text;
   }
 
   private String draw(List<String> choices) {

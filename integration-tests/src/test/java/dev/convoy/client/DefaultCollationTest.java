@@ -288,6 +288,46 @@ final class DefaultCollationTest {
   }
 
   @Test
+  void givesTheCollationsOfTheirTypesToConflictingArguments() throws Exception {
+    importPolicy(
+        """
+        CREATE FUNCTION public.is_equal(a text, b text) RETURNS boolean
+            LANGUAGE sql AS $$SELECT a ILIKE b$$;
+        CREATE FUNCTION public.is_secret(label text) RETURNS boolean
+            LANGUAGE sql AS $$SELECT public.is_equal(a, b) FROM (SELECT label COLLATE "C", 'ärzte' COLLATE "C.utf8") s (a, b)$$;""");
+    assertThat(queryVisibleIds()).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C, ä", "C.utf8, Ä"})
+  void givesTheDefaultCollationToAConflictInASubquery(String locale, String expected)
+      throws SQLException {
+    client.execute("ALTER DATABASE convoy SET lc_ctype = '%s'".formatted(locale));
+    client.execute(
+        """
+        CREATE TABLE cities (code text COLLATE "C", name text COLLATE "C.utf8", login name);
+        INSERT INTO cities VALUES ('ä', 'ä', 'ä')""");
+    for (String subquery :
+        List.of(
+            "SELECT coalesce(code, name)",
+            "SELECT coalesce(name, login, name)",
+            "SELECT code UNION ALL SELECT name LIMIT 1")) {
+      assertThat(client.queryValue("SELECT upper((%s) || '') FROM cities".formatted(subquery)))
+          .as(subquery)
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void givesConvertFromTheCollationOfItsEncodingName() throws SQLException {
+    client.execute(SET_UNICODE);
+    assertThat(
+            client.queryRows(
+                "SELECT upper(convert_from('\\xc3a4', 'UTF8')), upper(convert_from('\\xc3a4', 'UTF8'::text))"))
+        .containsExactly("ä|Ä");
+  }
+
+  @Test
   void refusesAValueThatADomainOverNameTruncates() throws Exception {
     Path dump =
         Files.writeString(

@@ -507,6 +507,8 @@ final class ImportedMeaningTest {
             CREATE FUNCTION kept.get_host(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
             CREATE FUNCTION kept.get_sum(VARIADIC integer[]) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
             CREATE FUNCTION kept.get_sum(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
+            CREATE FUNCTION public.get_total(VARIADIC integer[]) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+            CREATE FUNCTION kept.get_total(integer) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
             CREATE FUNCTION kept.get_median(numeric) RETURNS numeric LANGUAGE sql AS 'SELECT 2';
             CREATE AGGREGATE kept.get_median(integer) (
                 SFUNC = int4pl,
@@ -517,7 +519,7 @@ final class ImportedMeaningTest {
             );
             """)
         .getCheckedOutput();
-    for (String name : List.of("get_fee", "get_tax", "get_host", "get_sum", "get_median")) {
+    for (String name : List.of("get_fee", "get_tax", "get_host", "get_sum", "get_total", "get_median")) {
       assertThat(client.assertFails("0A000", "SELECT kept." + name + "(1)"))
           .contains("left out the function kept." + name);
     }

@@ -26,10 +26,10 @@ public enum Collation {
 
   /**
    * Returns the collation of an operation on two operands of equal strength. The default yields.
-   * Where PostgreSQL reports a conflict, the result is {@link #C_UTF8}.
+   * Two different collations conflict, which gives the default.
    */
   public static @Nullable Collation merge(@Nullable Collation first, @Nullable Collation second) {
-    return first == null || second == C_UTF8 ? second : first;
+    return first == null || first == second ? second : second == null ? first : null;
   }
 
   public String getSqlName() {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * What a null {@link SqlType#collation} means in a cluster, and by which rules its expressions
  * derive their collations. It changes only while no stored object depends on it.
  *
- * <p>A column or expression whose collation equals the default has null, so text of the default
- * collation has the same types and plans in every cluster.
+ * <p>Text that names no collation has null, so it has the same types and plans in every cluster. A
+ * named collation is kept even if it equals the default, because it conflicts with the other one.
  */
 @Tag("DefaultCollation")
 public enum DefaultCollation {

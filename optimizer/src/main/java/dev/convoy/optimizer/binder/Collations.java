@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Derives the collation of each bound term from those of its operands, as PostgreSQL does. A
  * COLLATE clause is <i>explicit</i>, and overrides the other operands of each enclosing operation
  * until a result is no text. Any other collation is <i>implicit</i>, and overrides only the
- * default.
+ * default. Two different implicit collations conflict. PostgreSQL then raises an error or, beyond a
+ * subquery or in a quoted body, uses the default; a conflict always has the default here.
  *
  * <p>The type of the bound expression has the collation, so that it passes through subqueries,
  * views and joins, where it is implicit. The strength is kept here, by term.
@@ -33,16 +34,30 @@ import org.jspecify.annotations.Nullable;
  * has, unless a direct operand says COLLATE "C".
  */
 final class Collations {
-  /** {@code collation} is null for the default. */
-  record Derivation(@Nullable Collation collation, boolean isExplicit) {
+  /** In ascending order of precedence. */
+  enum Strength {
+    DEFAULT,
+    IMPLICIT,
+    /** Two different implicit collations have met. */
+    CONFLICT,
+    EXPLICIT
+  }
+
+  /** {@code collation} is null for the default, and for a conflict. */
+  record Derivation(@Nullable Collation collation, Strength strength) {
+    static Derivation createImplicit(@Nullable Collation collation) {
+      return new Derivation(collation, collation == null ? Strength.DEFAULT : Strength.IMPLICIT);
+    }
+
     /** Null stands for no text. Of two explicit collations, which conflict, the first wins. */
     static @Nullable Derivation merge(@Nullable Derivation first, @Nullable Derivation second) {
       if (first == null || second == null) {
         return first == null ? second : first;
       }
-      return first.isExplicit || second.isExplicit
-          ? (first.isExplicit ? first : second)
-          : new Derivation(Collation.merge(first.collation, second.collation), false);
+      if (first.strength != Strength.IMPLICIT || second.strength != Strength.IMPLICIT) {
+        return first.strength.compareTo(second.strength) >= 0 ? first : second;
+      }
+      return first.equals(second) ? first : new Derivation(null, Strength.CONFLICT);
     }
   }
 
@@ -92,7 +107,7 @@ final class Collations {
 
   private Derivation deriveResult(Term term, SqlType type) {
     return switch (term) {
-      case Term.Collated _ -> new Derivation(type.getCollation(), true);
+      case Term.Collated _ -> new Derivation(type.getCollation(), Strength.EXPLICIT);
       case Term.Operator(_, List<Term> operands) -> mergeOperands(operands, type);
       case Term.ArrayConstructor(List<Term> elements) -> mergeOperands(elements, type);
 
@@ -100,14 +115,23 @@ final class Collations {
       case Term.Subscript(Term array, _) -> mergeOperands(List.of(array), type);
       case Term.CaseWhen(_, _, List<Term> results, Term otherwise) ->
           mergeOperands(ImmutableLists.concatenate(results, List.of(otherwise)), type);
+      case Term.FunctionCall call when hasNameLiteral(call) -> deriveFromType(SqlType.NAME);
       case Term.FunctionCall call ->
           mergeOperands(
               call.isWithinGroup()
                   ? call.orderBy().stream().map(SortItem::term).toList()
                   : call.arguments(),
               type);
-      default -> new Derivation(type.getCollation(), false);
+      default -> Derivation.createImplicit(type.getCollation());
     };
+  }
+
+  /** Returns whether the only text argument is a literal that PostgreSQL gives the type name. */
+  private static boolean hasNameLiteral(Term.FunctionCall call) {
+    return call.arguments().size() == 2
+        && isUntyped(call.arguments().getLast())
+        && Stream.of("convert_from", "obj_description", "shobj_description")
+            .anyMatch(call::hasBuiltInName);
   }
 
   private Derivation mergeOperands(List<Term> operands, SqlType resultType) {
@@ -132,14 +156,14 @@ final class Collations {
 
   /** Returns the collation of a constant of the built-in {@code type}. */
   Derivation deriveFromType(SqlType type) {
-    return new Derivation(defaultCollation.normalize(type.getTypeCollation()), false);
+    return Derivation.createImplicit(isLegacy() ? null : type.getTypeCollation());
   }
 
   /** Returns the collation that a conversion to {@code declaration} imposes, or null. */
   @Nullable Derivation findDomainCollation(ColumnDescriptor declaration) {
     return DomainDescriptor.findDomain(context.catalog, declaration)
         .map(domain -> domain.value().type().getCollation())
-        .map(collation -> new Derivation(defaultCollation.normalize(collation), false))
+        .map(Derivation::createImplicit)
         .orElse(null);
   }
 
@@ -175,7 +199,7 @@ final class Collations {
   }
 
   void addSystemColumns(List<Namespace.Field> fields) {
-    if (defaultCollation == DefaultCollation.C_UTF8) {
+    if (!isLegacy()) {
       fields.forEach(field -> systemColumns.add(field.column()));
     }
   }
@@ -184,10 +208,7 @@ final class Collations {
    * Gives the {@code operands} of one operation, which are the bound {@code terms}, its collation.
    */
   List<Expression> unifyOperands(List<Term> terms, List<Expression> operands) {
-    Derivation merged =
-        isLegacy()
-            ? (terms.stream().anyMatch(this::isExplicitDefault) ? new Derivation(null, true) : null)
-            : mergeTerms(terms);
+    Derivation merged = isLegacy() ? findExplicit(terms) : mergeTerms(terms);
     return merged == null || merged.collation() == CollatedCalls.mergeCollations(operands)
         ? operands
         : operands.stream().map(operand -> withCollation(operand, merged.collation())).toList();
@@ -200,30 +221,38 @@ final class Collations {
       return operands;
     }
     if (quantified.right() instanceof Term.Subquery) {
-      derivations.put(quantified.right(), new Derivation(right.type().getCollation(), false));
+      derivations.put(quantified.right(), Derivation.createImplicit(right.type().getCollation()));
     }
     return unifyOperands(List.of(quantified.left(), quantified.right()), operands);
   }
 
   /** Returns {@code type}, the common one of the bound {@code terms}, with their collation. */
   SqlType unifyBranches(Stream<Term> terms, SqlType type) {
-    Collation typeCollation = deriveFromType(type).collation();
-    if (type.getCollation() == null && typeCollation == null) {
+    if (!type.isCollatable()) {
       return type;
     }
     List<Term> branches = terms.toList();
-    if (branches.stream().anyMatch(this::isExplicitDefault)) {
-      return type.withCollation(null);
+    Derivation explicit = findExplicit(branches);
+    if (explicit != null) {
+      return type.withCollation(explicit.collation());
     }
     return branches.stream().anyMatch(Collations::isUntyped)
-        ? type.withCollation(Collation.merge(type.getCollation(), typeCollation))
+        ? type.withCollation(Collation.merge(type.getCollation(), deriveFromType(type).collation()))
         : type;
   }
 
-  private boolean isExplicitDefault(Term term) {
-    return isLegacy()
-        ? term instanceof Term.Collated(_, String name) && resolveName(name) == null
-        : new Derivation(null, true).equals(derivations.get(term));
+  /** Returns null unless a COLLATE clause decides the collation of the bound {@code terms}. */
+  private @Nullable Derivation findExplicit(List<Term> terms) {
+    if (isLegacy()) {
+      return terms.stream()
+              .anyMatch(
+                  term ->
+                      term instanceof Term.Collated(_, String name) && resolveName(name) == null)
+          ? new Derivation(null, Strength.EXPLICIT)
+          : null;
+    }
+    Derivation merged = mergeTerms(terms);
+    return merged != null && merged.strength() == Strength.EXPLICIT ? merged : null;
   }
 
   /** Binds {@code value COLLATE name}. Raises 42804 if that changes a value that is no text. */
@@ -237,7 +266,8 @@ final class Collations {
   }
 
   private @Nullable Collation resolveName(String name) {
-    return defaultCollation.normalize(Collation.resolveName(name));
+    Collation collation = Collation.resolveName(name);
+    return isLegacy() ? defaultCollation.normalize(collation) : collation;
   }
 
   /** Returns {@code value} itself unless it is text of another collation. It keeps its domain. */

@@ -38,7 +38,7 @@ record DomainBinder(BindingContext context) {
                 new ObjectBinder(context).getSchemaOfNewType(create.name()),
                 create.name().name(),
                 new UserTypes(context)
-                    .resolveBaseType(value.type())
+                    .resolveType(value.type())
                     .withName(value.name())
                     .withNullable(!value.isNotNull()),
                 List.of()),

@@ -353,7 +353,7 @@ final class ExpressionBinder {
       }
       context.collations.declareResult(
           cast,
-          values.isEmpty() ? new Collations.Derivation(type.getCollation(), false) : collation);
+          values.isEmpty() ? Collations.Derivation.createImplicit(type.getCollation()) : collation);
       if (values.isEmpty()) {
         return new Constant(type, List.of());
       }

@@ -298,7 +298,7 @@ record FunctionInvocation(
 
   /**
    * Returns the values that the parameters have in the body. In a quoted body, all have the
-   * collation of the call.
+   * collation of the call, unless its arguments conflict.
    */
   List<Expression> listParameterValues(BindingContext context) {
     if (context.collations.isLegacy() && !function.hasFixedCollation()) {
@@ -310,7 +310,7 @@ record FunctionInvocation(
             (argument, parameter) ->
                 context.collations.withCollation(
                     argument,
-                    input == null || function.hasFixedCollation()
+                    input == null || input.strength() == Collations.Strength.CONFLICT || function.hasFixedCollation()
                         ? parameter.type().getCollation()
                         : input.collation()))
         .toList();
@@ -320,7 +320,7 @@ record FunctionInvocation(
   Collations.Derivation deriveResult() {
     return input != null
         ? input
-        : new Collations.Derivation(function.results().getFirst().type().getCollation(), false);
+        : Collations.Derivation.createImplicit(function.results().getFirst().type().getCollation());
   }
 
   /**

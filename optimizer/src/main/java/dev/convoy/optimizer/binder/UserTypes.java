@@ -72,15 +72,6 @@ record UserTypes(BindingContext context) {
 
   /** Returns a nullable column without a name or default. */
   ColumnDescriptor resolveType(TypeName name) {
-    ColumnDescriptor column = resolveBaseType(name);
-    return column.withType(context.catalog.getDefaultCollation().normalize(column.type()));
-  }
-
-  /**
-   * As {@link #resolveType}, but keeps a named collation that equals the default. A domain needs
-   * it, because a cast to the domain then replaces the collation of its operand.
-   */
-  ColumnDescriptor resolveBaseType(TypeName name) {
     RelationDescriptor.TypeOrFunction object =
         name.schema() == null && TypeResolver.isBuiltIn(name)
             ? null
@@ -132,8 +123,7 @@ record UserTypes(BindingContext context) {
     DomainDescriptor base = DomainDescriptor.findDomain(context.catalog, value).orElse(null);
     Collation collation =
         base != null ? base.value().type().getCollation() : value.type().getTypeCollation();
-    SqlType type =
-        context.catalog.getDefaultCollation().normalize(value.type().withCollation(collation));
+    SqlType type = value.type().withCollation(collation);
     return domain.withRules(value.withType(type), domain.checks()).createValueTable();
   }
 

@@ -587,11 +587,15 @@ record TableDefinitions(
     return addCollation(storedType.orElse("text"), attribute);
   }
 
-  /** Adds a clause if {@code typeName} would have other letters than {@code attribute}. */
+  /**
+   * Adds a clause if {@code attribute} names a collation, or if {@code typeName} would have other
+   * letters.
+   */
   private String addCollation(String typeName, PublishedTable.Attribute attribute) {
     boolean needsUnicode = hasUnicodeCollation(attribute);
     return attribute.collation() == null
-            || isUnicode(session.findType(typeName).orElseThrow()) == needsUnicode
+            || (attribute.collation().equals("default")
+                && isUnicode(session.findType(typeName).orElseThrow()) == needsUnicode)
         ? typeName
         : typeName
             + " COLLATE "

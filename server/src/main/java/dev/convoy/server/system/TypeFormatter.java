@@ -188,8 +188,7 @@ record TypeFormatter(Catalog catalog) {
   }
 
   String formatColumnType(ColumnDescriptor column) {
-    return formatType(
-        column, catalog.getDefaultCollation().normalize(findInheritedCollation(column)));
+    return formatType(column, findInheritedCollation(column));
   }
 
   private @Nullable Collation findInheritedCollation(ColumnDescriptor column) {

@@ -1,6 +1,7 @@
 package dev.convoy.types.function;
 
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Collation;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -294,7 +295,7 @@ public final class TypeCoercion {
     if (isString(left)) {
       return SqlType.of(
               canCoerce(right, left, CoercionContext.IMPLICIT) ? left.kind() : right.kind())
-          .withCollation(left.collation() == null ? right.collation() : left.collation());
+          .withCollation(Collation.merge(left.collation(), right.collation()));
     }
     TypeKind kind = left.kind().compareTo(right.kind()) < 0 ? right.kind() : left.kind();
     if (kind == TypeKind.NUMERIC && left.scale() == right.scale()) {

@@ -202,7 +202,7 @@ final class DumpedObjects {
 
   /**
    * Leaves out the overloads of each omitted function that can have no stub, such as a variadic
-   * one. They would take its calls. Returns whether it has found one.
+   * one, in every schema. They would take its calls. Returns whether it has found one.
    */
   private boolean tryOmitOverloads() throws SQLException {
     int failureCount = failures.size();
@@ -210,12 +210,9 @@ final class DumpedObjects {
       List<Definition> overloads =
           created.stream()
               .filter(other -> omitted.isCallable() && other.isFunction())
-              .filter(
-                  other ->
-                      other.schema().equals(omitted.schema())
-                          && other.name().equals(omitted.name()))
+              .filter(other -> other.name().equals(omitted.name()))
               .toList();
-      if (!overloads.isEmpty() && !stubs.canCreateFunction(omitted.schema(), omitted.restSql())) {
+      if (!overloads.isEmpty() && !stubs.canCreateFunction(overloads.getFirst().schema(), omitted.restSql())) {
         overloads.forEach(
             overload ->
                 omitChangedDefinition(
