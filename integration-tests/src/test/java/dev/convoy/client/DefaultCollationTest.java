@@ -56,7 +56,7 @@ final class DefaultCollationTest {
   @AfterEach
   void clearCluster() throws SQLException {
     TransferCommands.clearCluster(client);
-    client.execute("DROP FUNCTION IF EXISTS is_secret, is_listed CASCADE");
+    client.execute("DROP FUNCTION IF EXISTS is_secret, is_listed, is_equal CASCADE");
     client.execute("DROP DOMAIN IF EXISTS handle; ALTER DATABASE convoy RESET lc_ctype");
   }
 
@@ -312,7 +312,7 @@ final class DefaultCollationTest {
             "SELECT coalesce(code, name)",
             "SELECT coalesce(name, login, name)",
             "SELECT code UNION ALL SELECT name LIMIT 1")) {
-      assertThat(client.queryValue("SELECT upper((%s) || '') FROM cities".formatted(subquery)))
+      assertThat(client.queryValue("SELECT upper(label || '') FROM cities, LATERAL (%s) s (label)".formatted(subquery)))
           .as(subquery)
           .isEqualTo(expected);
     }

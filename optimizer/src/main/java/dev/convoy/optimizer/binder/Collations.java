@@ -107,7 +107,7 @@ final class Collations {
 
   private Derivation deriveResult(Term term, SqlType type) {
     return switch (term) {
-      case Term.Collated _ -> new Derivation(type.getCollation(), Strength.EXPLICIT);
+      case Term.Collated(_, String name) -> new Derivation(resolveName(name), Strength.EXPLICIT);
       case Term.Operator(_, List<Term> operands) -> mergeOperands(operands, type);
       case Term.ArrayConstructor(List<Term> elements) -> mergeOperands(elements, type);
 
@@ -258,11 +258,24 @@ final class Collations {
   /** Binds {@code value COLLATE name}. Raises 42804 if that changes a value that is no text. */
   Expression applyClause(Expression value, String name) {
     Collation collation = resolveName(name);
-    Expression text = collation == null ? value : context.resolveUnknown(value);
-    if (collation != null) {
-      UserTypes.requireCollatable(text.type());
+    if (defaultCollation.normalize(collation) == null) {
+      // An untyped value stays untyped, and stored definitions may name C for any type.
+      return withCollation(value, collation);
     }
+    Expression text = context.resolveUnknown(value);
+    UserTypes.requireCollatable(text.type());
     return withCollation(text, collation);
+  }
+
+  /**
+   * Returns {@code value}, the bound select item {@code term}, as text if it is untyped and has a
+   * named collation, which only its type can pass on.
+   */
+  Expression resolveCollatedItem(Term term, Expression value) {
+    Derivation derivation = value.type().equals(SqlType.UNKNOWN) ? derivations.get(term) : null;
+    return derivation == null || derivation.collation() == null
+        ? value
+        : withCollation(context.resolveUnknown(value), derivation.collation());
   }
 
   private @Nullable Collation resolveName(String name) {

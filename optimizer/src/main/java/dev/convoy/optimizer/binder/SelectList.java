@@ -102,7 +102,8 @@ final class SelectList {
   private Expression bindValue(int index) {
     Expression value = values.get(index);
     if (value == null) {
-      value = new ExpressionBinder(scope).bindTerm(requireNonNull(terms.get(index)));
+      Term term = requireNonNull(terms.get(index));
+      value = scope.context().collations.resolveCollatedItem(term, new ExpressionBinder(scope).bindTerm(term));
       values.set(index, value);
     }
     return value;

@@ -78,7 +78,7 @@ record ParameterDecoder(Session session, MessageDecoder decoder) {
     if (bytes == null) {
       return new Constant(type, null);
     }
-    if (isBinary && type.getScalarType().equals(SqlType.NAME)) {
+    if (isBinary && type.getScalarType().withCollation(null).equals(SqlType.NAME)) {
       return session.parseValue(
           type,
           TextFormat.format(

@@ -39,7 +39,7 @@ public final class Casts {
 
   /** Returns whether the conversion leaves every stored value as it is. */
   public static boolean isIdentity(SqlType source, SqlType target) {
-    if (source.equals(target)) {
+    if (source.equals(target) || isNameToName(source, target)) {
       return true;
     }
     boolean stripsSpaces = target.kind() == TypeKind.CHAR && source.kind() != TypeKind.CHAR;
@@ -50,6 +50,11 @@ public final class Casts {
         && source.elementType() == null
         && (target.precision() < 0
             || (source.precision() >= 0 && source.scale() == target.scale()));
+  }
+
+  /** Such a conversion changes only the collation, and must not truncate a stored long name. */
+  private static boolean isNameToName(SqlType source, SqlType target) {
+    return source.kind() == TypeKind.NAME && target.kind() == TypeKind.NAME;
   }
 
   /**
@@ -151,6 +156,9 @@ public final class Casts {
 
   static Object convertValue(
       Object value, SqlType source, SqlType target, CastMode mode, Arguments call) {
+    if (isNameToName(source, target)) {
+      return value;
+    }
     if (source.kind() == TypeKind.BYTE_CHAR && target.kind() == TypeKind.INTEGER) {
       return (long) ((String) value).chars().findFirst().orElse(0);
     }
