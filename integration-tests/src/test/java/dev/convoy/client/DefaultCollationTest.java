@@ -312,7 +312,10 @@ final class DefaultCollationTest {
             "SELECT coalesce(code, name)",
             "SELECT coalesce(name, login, name)",
             "SELECT code UNION ALL SELECT name LIMIT 1")) {
-      assertThat(client.queryValue("SELECT upper(label || '') FROM cities, LATERAL (%s) s (label)".formatted(subquery)))
+      assertThat(
+              client.queryValue(
+                  "SELECT upper(label || '') FROM cities, LATERAL (%s) s (label)"
+                      .formatted(subquery)))
           .as(subquery)
           .isEqualTo(expected);
     }

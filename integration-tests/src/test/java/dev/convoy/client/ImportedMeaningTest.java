@@ -519,7 +519,8 @@ final class ImportedMeaningTest {
             );
             """)
         .getCheckedOutput();
-    for (String name : List.of("get_fee", "get_tax", "get_host", "get_sum", "get_total", "get_median")) {
+    for (String name :
+        List.of("get_fee", "get_tax", "get_host", "get_sum", "get_total", "get_median")) {
       assertThat(client.assertFails("0A000", "SELECT kept." + name + "(1)"))
           .contains("left out the function kept." + name);
     }

@@ -310,7 +310,9 @@ record FunctionInvocation(
             (argument, parameter) ->
                 context.collations.withCollation(
                     argument,
-                    input == null || input.strength() == Collations.Strength.CONFLICT || function.hasFixedCollation()
+                    input == null
+                            || input.strength() == Collations.Strength.CONFLICT
+                            || function.hasFixedCollation()
                         ? parameter.type().getCollation()
                         : input.collation()))
         .toList();

@@ -103,7 +103,11 @@ final class SelectList {
     Expression value = values.get(index);
     if (value == null) {
       Term term = requireNonNull(terms.get(index));
-      value = scope.context().collations.resolveCollatedItem(term, new ExpressionBinder(scope).bindTerm(term));
+      value =
+          scope
+              .context()
+              .collations
+              .resolveCollatedItem(term, new ExpressionBinder(scope).bindTerm(term));
       values.set(index, value);
     }
     return value;

@@ -131,7 +131,8 @@ public final class Session implements AutoCloseable {
     // The text 'now' denotes the start of the transaction that Bind begins.
     transactions.startStatement(SessionActivity.toMicroseconds(Instant.now()));
     return type.hasObjectNames()
-            || (type.getScalarType().withCollation(null).equals(SqlType.NAME) && Strings.isLongName(text))
+            || (type.getScalarType().withCollation(null).equals(SqlType.NAME)
+                && Strings.isLongName(text))
         ? withBinder(binder -> binder.evaluateArgument(new Term.StringLiteral(text), type))
         : new Constant(type, TextFormat.parse(type, text, getFormatContext()));
   }

@@ -212,7 +212,8 @@ final class DumpedObjects {
               .filter(other -> omitted.isCallable() && other.isFunction())
               .filter(other -> other.name().equals(omitted.name()))
               .toList();
-      if (!overloads.isEmpty() && !stubs.canCreateFunction(overloads.getFirst().schema(), omitted.restSql())) {
+      if (!overloads.isEmpty()
+          && !stubs.canCreateFunction(overloads.getFirst().schema(), omitted.restSql())) {
         overloads.forEach(
             overload ->
                 omitChangedDefinition(
