@@ -17,6 +17,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.runtime.Limits;
 import dev.convoy.storage.RowChanges;
 import dev.convoy.storage.RowIds;
 import dev.convoy.types.vector.Batch;
@@ -196,7 +197,7 @@ final class IndexWriter {
   }
 
   private long getMaxBufferBytes() {
-    return Math.min(MAX_BUFFER_BYTES, context.memory().getBufferBytes() / 2 / indexCount);
+    return Math.min(Limits.getLimit("shard buffer bytes", 512, MAX_BUFFER_BYTES), context.memory().getBufferBytes() / 2 / indexCount);
   }
 
   /** Starts to locate the buffered deletes. The result waits for that, and then queues them. */

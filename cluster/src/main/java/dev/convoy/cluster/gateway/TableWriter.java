@@ -9,6 +9,7 @@ import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.runtime.Limits;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.HeapShare;
@@ -392,7 +393,7 @@ final class TableWriter {
       byteCount = newByteCount;
       if (byteCount >= getMaxBytes()
           || Math.max(byteCount, rows.getUnpackedBytes()) + droppedRowBytes * rows.getRowCount()
-              >= MAX_BUFFER_BYTES
+              >= Limits.getLimit("shard buffer bytes", 512, MAX_BUFFER_BYTES)
           || countRowIds() >= MAX_DELETED_ROW_COUNT) {
         send(true);
       }
