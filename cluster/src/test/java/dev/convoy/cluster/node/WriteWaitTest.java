@@ -7,9 +7,12 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +92,30 @@ final class WriteWaitTest {
         .succeedsWithin(TIMEOUT)
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(olderCommit).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  /** Each of two gateways misses the notices of one leader, so neither is asked to yield. */
+  @Test
+  void completesOverlappingRequestsAcrossFailedLink() {
+    cluster = new TestCluster(directory, 3, 6, 3);
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    cluster.cutLink(1, 2);
+    long[] ids = LongStream.range(0, 60).toArray();
+    List<CompletableFuture<SqlState>> writers = new ArrayList<>();
+    for (int nodeId : new int[] {1, 2}) {
+      writers.add(
+          start(
+              () -> {
+                for (int round = 0; round < 3; round++) {
+                  try (Transaction transaction = accounts.begin(nodeId)) {
+                    accounts.lock(transaction, ids);
+                  }
+                }
+              }));
+    }
+    for (CompletableFuture<SqlState> writer : writers) {
+      assertThat(writer).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+    }
   }
 
   @ParameterizedTest
