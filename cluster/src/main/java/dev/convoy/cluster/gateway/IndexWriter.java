@@ -197,7 +197,9 @@ final class IndexWriter {
   }
 
   private long getMaxBufferBytes() {
-    return Math.min(Limits.getLimit("shard buffer bytes", 512, MAX_BUFFER_BYTES), context.memory().getBufferBytes() / 2 / indexCount);
+    return Math.min(
+        Limits.getLimit("shard buffer bytes", 512, MAX_BUFFER_BYTES),
+        context.memory().getBufferBytes() / 2 / indexCount);
   }
 
   /** Starts to locate the buffered deletes. The result waits for that, and then queues them. */
