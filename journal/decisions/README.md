@@ -76,6 +76,7 @@
 - [A conflict repeats only the rejected rows](transactions/partial_retries.md)
 - [Pipelined prepares, deferred index writes and entry groups](transactions/pipelined_prepares.md)
 - [Table locks in place of guesses about copies](transactions/table_locks.md)
+- [One write buffer for each transaction](transactions/write_buffer.md)
 
 ## Recovery
 

@@ -1,6 +1,6 @@
 # Deferred index writes, and the rounds of a small transaction
 
-This design is not in the product; [a later one](pipelined_prepares.md) is. Its code is in commit 0f01ea8f and its two parents. Its only run of `FaultHistoryTest`, on an overloaded machine,
+This design is not in the product; [a later one](write_buffer.md) is. Its code is in commit 0f01ea8f and its two parents. Its only run of `FaultHistoryTest`, on an overloaded machine,
 had one statement timeout whose cause is unknown, and no gain has been measured.
 
 ## Problem

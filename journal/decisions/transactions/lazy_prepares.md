@@ -1,5 +1,7 @@
 # One log entry for each shard and transaction
 
+[The write buffer](write_buffer.md) has replaced this design.
+
 ## Problem
 
 A `batch` transaction has five write statements, since pgjdbc sends a Sync after 255 rows. Each waited for a round of replication on each of its shards, and the indexes for one more.

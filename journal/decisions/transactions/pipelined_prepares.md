@@ -1,5 +1,7 @@
 # Pipelined prepares, deferred index writes and entry groups
 
+[The write buffer](write_buffer.md) has replaced this design, except for the entry groups.
+
 ## Problem
 
 Five single-row updates and their commit waited for 11 rounds of replication, and each statement looked index rows up on other nodes. 435 such transactions a second
