@@ -36,3 +36,38 @@ The 99th percentile of the latency fell as well, from 13 hold times to 7 in the 
 - **Locking every key before evaluating.** Tests showed waits that PostgreSQL does not have: for a row that a condition of `UPDATE` or `MERGE` excludes, before the error of an invalid proposed row, and of writers behind a `DO NOTHING` that waits.
   A statement now reads its snapshot before a long wait, and drops the keys that it does not need.
 - **A query limit of 0 refuses every reservation.** I copied that call from the local plans, and every retry locked its table. The same call had sent each write by key above 256 kB to the optimizer, which explains the slow batches of 5,000 rows.
+- **Asking every blocker, and probing all of them.** With 64 batches that all overlap, a waiter has about 20 blockers on each shard. Those messages, and waiters that all overtook a request in the middle of its grant, left 1 commit a second, and 0.1 with 256 connections.
+  A waiter now stops at its first firm blocker, as in PostgreSQL, and only a request that has seen one can be overtaken: 26 and 22 commits a second, against 30 for one connection.
+- The simulation found four more waits without an end, which no test had: a grant that a pending prepare had withdrawn kept its other keys from a lower rank; a request yielded a key again and again that its transaction held twice; such a key hid a deadlock; and the time in a queue counted toward the search for the next leader.
+
+## Results
+
+`bench/measure_row_contention.py` on three nodes of one core and 2 GB, with fsync. They shared four cores with the driver, on a machine whose load average was 70 to 110, so single runs vary by up to a factor of two.
+The build also had the write buffer. Every sum was checked. The figures are commits a second.
+
+| Connections; rows; keys (12 shards, one run of 10 s) | 0.3.1 | With the queue | p99 before and after, s |
+|---|--:|--:|--:|
+| 1; 1; 1 | 161 | 171 | 0.01; 0.01 |
+| 150; 1; 1 | 42 | 129 | 11.4; 1.7 |
+| 8; 500; 2,000,000 | 89 | 94 | 0.29; 0.20 |
+| 1; 500; 20,000 | 73 | 62 | 0.03; 0.03 |
+| 64; 500; 20,000 | 27 | 52 | 10.9; 1.5 |
+| 1; 10,000; 100,000 | 7.9 | 11.3 | 0.35; 0.12 |
+| 16; 10,000; 100,000 | 2.9 | 10.0 | 17.0; 2.5 |
+
+With a delay of 20 ms each way, conflicts and not CPU time set the rate. Two statements of 8 among 2,100 keys conflict with a probability of 3% (4 shards, two alternating runs of 14 s):
+
+| Connections | 0.3.1 | The queue in strict order | With overtaking |
+|---|--:|--:|--:|
+| 64 | 17; 36 | 51; 54 | 67; 66 |
+| 256 | 19; 7, with timeouts | 49; 59 | 93; 91 |
+
+Overtaking gains less than in the model, and lengthens the hold time from 0.3 to 0.4 s. In a profile, the queue and the search for newer rows take about 5% of a node's CPU time, beside 22% for reading the rows.
+
+An `UPDATE` of a third of 1.5 million rows took 2.3 s alone, and 5.9 and 2.3 s beside 100 updates a second; 0.3.1 took 2.1, 2.5 and 2.3 s. Writers of other rows waited for at most 0.7 s, against 1.7 s.
+
+## What remains
+
+- One connection with 500 rows was 15% slower in its one run. On three nodes it used to read its own replicas, and now asks the leaders.
+- Writers that all overlap reach 75 to 105% of one writer's rate. Each holder needs a read of the metadata, so that its entries carry the outcome of the last, and then its two rounds of replication. Only combining can do better.
+- A large `UPDATE` with a conflict runs its query three times.

@@ -38,6 +38,8 @@ final class RowLockRequest {
   /** A waiting request is repeated before its call times out. */
   private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  private static final long YIELD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final RowLockClient client;
   private final TransactionId transaction;
   private final int number;
@@ -109,6 +111,8 @@ final class RowLockRequest {
     int attempt;
     int callCount;
     long sendNanos;
+    long yieldedRank = Long.MAX_VALUE;
+    long yieldNanos;
     boolean isContended;
 
     /** Whether the current attempt has met a firm blocker. */
@@ -121,6 +125,11 @@ final class RowLockRequest {
       this.groupId = groupId;
       this.target = target;
       keys = target.keys();
+    }
+
+    /** A yield has no effect on a key that another request of the transaction holds too. */
+    boolean hasJustYieldedTo(long waiterRank) {
+      return waiterRank == yieldedRank && System.nanoTime() - yieldNanos < YIELD_INTERVAL_NANOS;
     }
   }
 
@@ -386,9 +395,12 @@ final class RowLockRequest {
       }
     } else if ((contention.attempt() == part.attempt || part.progress == Progress.GRANTED)
         && contention.waiterRank() < rank
+        && !part.hasJustYieldedTo(contention.waiterRank())
         && parts.values().stream()
             .anyMatch(other -> other != part && other.progress != Progress.GRANTED)) {
       client.countYield();
+      part.yieldedRank = contention.waiterRank();
+      part.yieldNanos = System.nanoTime();
       startAttempts(other -> other == part);
     }
   }

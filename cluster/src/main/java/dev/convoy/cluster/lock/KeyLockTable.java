@@ -1,5 +1,6 @@
 package dev.convoy.cluster.lock;
 
+import java.util.Collections;
 import dev.convoy.storage.TransactionId;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class KeyLockTable<T> {
   /** The keys that one request of a transaction holds or waits for. */
   public static final class Claim<T> {
     private final TransactionId transaction;
+    private final int number;
     private final T attachment;
     private long[] keys;
     private long rank;
@@ -56,8 +58,9 @@ public final class KeyLockTable<T> {
 
     private long reportedRank = NOT_REPORTED;
 
-    /** {@code keys} are ascending and distinct. */
-    public Claim(TransactionId transaction, long rank, long[] keys, T attachment) {
+    /** {@code number} orders the claims of a transaction. {@code keys} are ascending and distinct. */
+    public Claim(TransactionId transaction, int number, long rank, long[] keys, T attachment) {
+ this.number = number;
       this.transaction = transaction;
       this.rank = rank;
       this.keys = keys;
@@ -110,8 +113,12 @@ public final class KeyLockTable<T> {
       return true;
     }
 
+    /** A later claim may still yield, and would hide that an earlier one keeps the key. */
     Claim<T> selectHolder() {
-      return holders.stream().filter(Claim::isGranted).findFirst().orElse(holders.getFirst());
+      return Collections.min(
+          holders,
+          Comparator.<Claim<T>, Boolean>comparing(holder -> !holder.isGranted)
+              .thenComparingInt(holder -> holder.number));
     }
   }
 

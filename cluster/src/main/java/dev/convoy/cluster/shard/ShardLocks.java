@@ -106,7 +106,7 @@ final class ShardLocks {
 
     Lock(Acquire request, long[] keys) {
       this.request = request;
-      claim = new Claim<>(request.transaction(), request.rank(), keys, this);
+      claim = new Claim<>(request.transaction(), request.number(), request.rank(), keys, this);
     }
   }
 
