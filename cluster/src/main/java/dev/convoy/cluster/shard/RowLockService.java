@@ -126,9 +126,6 @@ public final class RowLockService {
       }
     }
     List<UnlockedWrites.Unapplied> unapplied = admission.unapplied();
-    if (unapplied.isEmpty()) {
-      return proposal.get();
-    }
     CompletableFuture<ShardProtocol.Append> start = CompletableFuture.completedFuture(request);
     return (request.locks().stream().allMatch(write -> write.keys() != null)
             ? start.thenCompose(_ -> proposal.get())

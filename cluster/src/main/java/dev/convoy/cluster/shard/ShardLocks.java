@@ -429,37 +429,31 @@ final class ShardLocks {
   @GuardedBy("this")
   private void uncoverWrites(Lock lock) {
     if (!commitVersions.containsKey(lock.request.transaction())) {
-      unlockedWrites.addPending(lock.request.transaction(), UnlockedWrites.ALL_TABLES);
+      unlockedWrites.addTransaction(lock.request.transaction());
     }
   }
 
   /** Admits the prepares of one entry, unless another transaction has one of their keys. */
   synchronized Admission admitWrites(List<LockSet> writes) {
-    List<LockSet> unlocked = new ArrayList<>();
-    for (LockSet write : writes) {
-      long[] keys = write.keys();
-      if (keys == null || table.isEmpty()) {
-        unlocked.add(write);
-        continue;
-      }
-      boolean hasAllKeys = true;
-      for (long key : keys) {
+    boolean[] areLocked = new boolean[writes.size()];
+    for (int index = 0; index < areLocked.length && !table.isEmpty(); index++) {
+      TransactionId writer = writes.get(index).transaction();
+      long[] keys = writes.get(index).keys();
+      // The lock of a pending prepare ends with that prepare's statement.
+      areLocked[index] =
+          keys != null
+              && prepareLocks.keySet().stream().noneMatch(other -> other.holder().equals(writer));
+      for (long key : keys == null ? new long[0] : keys) {
         TransactionId holder = table.findHolder(key);
-        if (holder != null && !holder.equals(write.transaction())) {
+        if (holder != null && !holder.equals(writer)) {
           return new Admission(new CommandResult.Locked(holder, key), List.of());
         }
-        hasAllKeys &= holder != null && table.isGranted(key);
-      }
-      // The lock of a pending prepare ends with that prepare's statement.
-      if (!hasAllKeys
-          || prepareLocks.keySet().stream()
-              .anyMatch(writer -> writer.holder().equals(write.transaction()))) {
-        unlocked.add(write);
+        areLocked[index] &= holder != null && table.isGranted(key);
       }
     }
     List<UnlockedWrites.Unapplied> unapplied = new ArrayList<>();
-    for (LockSet write : unlocked) {
-      unapplied.add(unlockedWrites.addUnapplied(write));
+    for (int index = 0; index < areLocked.length; index++) {
+      unapplied.add(unlockedWrites.addUnapplied(writes.get(index), areLocked[index]));
     }
     return new Admission(null, unapplied);
   }

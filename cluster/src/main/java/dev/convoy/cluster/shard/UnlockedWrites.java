@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnlockedWrites {
   /** No table has this id. */
-  static final long ALL_TABLES = 0;
+  private static final long ALL_TABLES = 0;
 
   private final ReplicaStore store;
 
@@ -33,7 +33,11 @@ final class UnlockedWrites {
     /** The caller completes it after {@link #markApplied}. */
     final CompletableFuture<Void> end = new CompletableFuture<>();
 
-    private Unapplied(LockSet write) {
+    /** Whether the lock table still shows all its keys. */
+    private boolean isLocked;
+
+    private Unapplied(LockSet write, boolean isLocked) {
+      this.isLocked = isLocked;
       this.write = write;
     }
   }
@@ -45,19 +49,28 @@ final class UnlockedWrites {
     }
   }
 
-  Unapplied addUnapplied(LockSet write) {
-    Unapplied prepare = new Unapplied(write);
+  Unapplied addUnapplied(LockSet write, boolean isLocked) {
+    Unapplied prepare = new Unapplied(write, isLocked);
     unapplied.add(prepare);
     return prepare;
   }
 
   void markApplied(Unapplied prepare) {
     unapplied.remove(prepare);
-    addPending(prepare.write.transaction(), prepare.write.tableId());
+if (!prepare.isLocked) {
+ addPending(prepare.write.transaction(), prepare.write.tableId());
+}
   }
 
   /** Call when {@code transaction} gives up locks under which it may have prepared writes. */
-  void addPending(TransactionId transaction, long tableId) {
+  void addTransaction(TransactionId transaction) {
+    addPending(transaction, ALL_TABLES);
+    for (Unapplied prepare : unapplied) {
+      prepare.isLocked &= !prepare.write.transaction().equals(transaction);
+    }
+  }
+
+  private void addPending(TransactionId transaction, long tableId) {
     if (store.isPending(transaction)) {
       tableIdsByTransaction.computeIfAbsent(transaction, _ -> new HashSet<>()).add(tableId);
     }
@@ -76,7 +89,7 @@ final class UnlockedWrites {
     for (Unapplied prepare : unapplied) {
       LockSet write = prepare.write;
       long[] keys = write.keys();
-      if (!write.transaction().equals(request.transaction())
+      if (!prepare.isLocked && !write.transaction().equals(request.transaction())
           && readsTable(request, write.tableId())
           && (keys == null || RowKeys.intersect(keys, request.keys()))) {
         return prepare.end;
