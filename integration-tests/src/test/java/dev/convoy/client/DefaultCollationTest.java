@@ -56,7 +56,7 @@ final class DefaultCollationTest {
   @AfterEach
   void clearCluster() throws SQLException {
     TransferCommands.clearCluster(client);
-    client.execute("DROP FUNCTION IF EXISTS is_secret, is_listed CASCADE");
+    client.execute("DROP FUNCTION IF EXISTS is_secret, is_listed, is_equal CASCADE");
     client.execute("DROP DOMAIN IF EXISTS handle; ALTER DATABASE convoy RESET lc_ctype");
   }
 
@@ -285,6 +285,49 @@ final class DefaultCollationTest {
         CREATE FUNCTION public.is_secret(label name) RETURNS boolean
             LANGUAGE sql AS $$SELECT lower(label) = 'ärzte'$$;""");
     assertThat(queryVisibleIds()).containsExactly("2");
+  }
+
+  @Test
+  void givesTheCollationsOfTheirTypesToConflictingArguments() throws Exception {
+    importPolicy(
+        """
+        CREATE FUNCTION public.is_equal(a text, b text) RETURNS boolean
+            LANGUAGE sql AS $$SELECT a ILIKE b$$;
+        CREATE FUNCTION public.is_secret(label text) RETURNS boolean
+            LANGUAGE sql AS $$SELECT public.is_equal(a, b) FROM (SELECT label COLLATE "C", 'ärzte' COLLATE "C.utf8") s (a, b)$$;""");
+    assertThat(queryVisibleIds()).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C, ä", "C.utf8, Ä"})
+  void givesTheDefaultCollationToAConflictInASubquery(String locale, String expected)
+      throws SQLException {
+    client.execute("ALTER DATABASE convoy SET lc_ctype = '%s'".formatted(locale));
+    client.execute(
+        """
+        CREATE TABLE cities (code text COLLATE "C", name text COLLATE "C.utf8", login name);
+        INSERT INTO cities VALUES ('ä', 'ä', 'ä')""");
+    for (String subquery :
+        List.of(
+            "SELECT coalesce(code, name)",
+            "SELECT coalesce(name, login, name)",
+            "SELECT code UNION ALL SELECT name LIMIT 1")) {
+      assertThat(
+              client.queryValue(
+                  "SELECT upper(label || '') FROM cities, LATERAL (%s) s (label)"
+                      .formatted(subquery)))
+          .as(subquery)
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void givesConvertFromTheCollationOfItsEncodingName() throws SQLException {
+    client.execute(SET_UNICODE);
+    assertThat(
+            client.queryRows(
+                "SELECT upper(convert_from('\\xc3a4', 'UTF8')), upper(convert_from('\\xc3a4', 'UTF8'::text))"))
+        .containsExactly("ä|Ä");
   }
 
   @Test
