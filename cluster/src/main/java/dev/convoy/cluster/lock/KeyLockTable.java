@@ -1,10 +1,10 @@
 package dev.convoy.cluster.lock;
 
-import java.util.Collections;
 import dev.convoy.storage.TransactionId;
 import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,9 +58,11 @@ public final class KeyLockTable<T> {
 
     private long reportedRank = NOT_REPORTED;
 
-    /** {@code number} orders the claims of a transaction. {@code keys} are ascending and distinct. */
+    /**
+     * {@code number} orders the claims of a transaction. {@code keys} are ascending and distinct.
+     */
     public Claim(TransactionId transaction, int number, long rank, long[] keys, T attachment) {
- this.number = number;
+      this.number = number;
       this.transaction = transaction;
       this.rank = rank;
       this.keys = keys;

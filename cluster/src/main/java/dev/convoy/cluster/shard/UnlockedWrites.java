@@ -57,9 +57,9 @@ final class UnlockedWrites {
 
   void markApplied(Unapplied prepare) {
     unapplied.remove(prepare);
-if (!prepare.isLocked) {
- addPending(prepare.write.transaction(), prepare.write.tableId());
-}
+    if (!prepare.isLocked) {
+      addPending(prepare.write.transaction(), prepare.write.tableId());
+    }
   }
 
   /** Call when {@code transaction} gives up locks under which it may have prepared writes. */
@@ -89,7 +89,8 @@ if (!prepare.isLocked) {
     for (Unapplied prepare : unapplied) {
       LockSet write = prepare.write;
       long[] keys = write.keys();
-      if (!prepare.isLocked && !write.transaction().equals(request.transaction())
+      if (!prepare.isLocked
+          && !write.transaction().equals(request.transaction())
           && readsTable(request, write.tableId())
           && (keys == null || RowKeys.intersect(keys, request.keys()))) {
         return prepare.end;

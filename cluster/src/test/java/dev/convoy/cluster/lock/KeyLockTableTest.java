@@ -33,7 +33,8 @@ final class KeyLockTableTest {
 
   /** The first letter of {@code name} is the transaction, and the last its number. */
   private static Claim<String> createClaim(String name, long rank, long... keys) {
-    return new Claim<>(new TransactionId(1, name.charAt(0)), name.charAt(name.length() - 1), rank, keys, name);
+    return new Claim<>(
+        new TransactionId(1, name.charAt(0)), name.charAt(name.length() - 1), rank, keys, name);
   }
 
   private Claim<String> addClaim(String name, long rank, long... keys) {
@@ -151,7 +152,8 @@ final class KeyLockTableTest {
     addClaim("a1", 2, 1);
     Claim<String> prepare = createClaim("a0", 0, 1);
     table.imposeClaim(prepare);
-    assertThat(table.listBlockers(waiter, 8)).containsExactly(new KeyLockTable.Blocker<>(prepare, 1));
+    assertThat(table.listBlockers(waiter, 8))
+        .containsExactly(new KeyLockTable.Blocker<>(prepare, 1));
   }
 
   @ParameterizedTest

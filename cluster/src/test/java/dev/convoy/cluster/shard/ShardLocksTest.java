@@ -45,20 +45,27 @@ final class ShardLocksTest {
     TransactionId writer = new TransactionId(1, 1);
     try (ReplicaStore store =
         new ReplicaStore(
-            directory.resolve("work"), Runnable::run, _ -> {}, () -> true, new DiskSpace(directory))) {
+            directory.resolve("work"),
+            Runnable::run,
+            _ -> {},
+            () -> true,
+            new DiskSpace(directory))) {
       ShardLocks locks = new ShardLocks(0, store, new Leader(), List.of());
       assertThat(locks.acquire(createRequest(writer))).isDone();
       ShardLocks.Admission admission =
           locks.admitWrites(List.of(new LockSet(writer, TABLE.tableId(), KEYS)));
       locks.release(
-          new RowLockProtocol.Release(writer, List.of(new RowLockProtocol.Retained(1, new long[0]))));
+          new RowLockProtocol.Release(
+              writer, List.of(new RowLockProtocol.Retained(1, new long[0]))));
 
       CompletableFuture<RowLockProtocol.Reply> reply =
           CompletableFuture.completedFuture(createRequest(new TransactionId(1, 2)))
               .thenComposeAsync(locks::acquire, Thread::startVirtualThread);
       assertThat(reply.copy()).failsWithin(Duration.ofMillis(500));
       locks.markApplied(admission.unapplied());
-      assertThat(reply).succeedsWithin(Duration.ofSeconds(30)).isInstanceOf(RowLockProtocol.Grant.class);
+      assertThat(reply)
+          .succeedsWithin(Duration.ofSeconds(30))
+          .isInstanceOf(RowLockProtocol.Grant.class);
     }
   }
 
