@@ -50,6 +50,8 @@ The CPU time excludes the compiler's threads. The gain includes that of the lock
 | `batch` without frequent keys, 64 shards | 4,937 | 6,671 | 610 | 478 |
 
 A run of `batch` beside a test suite gave 10,728 rows a second at 249 µs, so the noise is large.
+A second measurement used an idle machine, nodes of two cores and 1 ms of delay each way, with three runs and checksums. `batch` gained 2.0 times on 3 nodes, and 3.1 times on 12.
+**Five-row transactions did not gain there**: their medians fell by 21% and 6%, with overlapping ranges and after only 8 s of warm-up. The cause is unknown.
 `merge` has not gained. Its lock-and-read takes 28% of the CPU, since `MergeBinder` reads every stored column, also one that each clause assigns.
 In `batch`, applying takes 20%, compaction 15%, binding 14%, the lock reads 7% and the commit's flush 5%.
 
