@@ -25,3 +25,6 @@ Two `nextval` calls now promise distinct values and nothing else. The manual lis
 |---|---|
 | In `SELECT nextval(s), coalesce(lastval(), (SELECT ...))`, the first operand is the subquery's guard, and was computed below the earlier items. The plan has a fixed order, but the wrong one, so no check of the plan can see it. | The earlier calls are computed before such a guard, as they were before a subquery. |
 | Two `setval` calls with computed names were assumed to set different sequences. | Scripts set many sequences in one statement with `pg_get_serial_sequence`, so a refusal by the binder would break them. The session refuses the second call if it does name the same sequence. |
+
+An independent test then found three more wrong answers, all where a column's default makes the other call, which the 1,008 statements had only beside two explicit calls.
+The binder had decided on the order before it bound the defaults. A scalar subquery in `VALUES` now follows the default. One in `IN`, with a `WITH` query, or that reads `last_value` in the source of `INSERT ... SELECT` is refused.

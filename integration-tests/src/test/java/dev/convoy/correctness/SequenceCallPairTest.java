@@ -151,6 +151,18 @@ final class SequenceCallPairTest {
     assertThat(String.join("\t", rows).split("\t")).hasSizeGreaterThan(1).doesNotHaveDuplicates();
   }
 
+  /** PostgreSQL merges the source into the row, and so reads the position after the default. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH v AS (SELECT (%s)) INSERT INTO paired_defaults (b) SELECT * FROM v",
+        "INSERT INTO paired_defaults (b) SELECT * FROM (SELECT (%s) + 1) v"
+      })
+  void refusesAPositionThatTheSourceReadsBesideADefault(String template) {
+    String sql = template.formatted("SELECT last_value FROM paired_ids");
+    assertThat(executeWithEffect(convoy, sql).getFirst().getSqlState()).isEqualTo("0A000");
+  }
+
   private static List<String> listStatements(String template) {
     List<String> statements = new ArrayList<>();
     for (List<String> pair : PAIRS) {

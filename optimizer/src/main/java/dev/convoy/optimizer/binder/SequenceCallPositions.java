@@ -245,17 +245,27 @@ final class SequenceCallPositions {
     };
   }
 
-  /** A subquery has run once an operator other than a projection of columns has read its result. */
+  /**
+   * A subquery has run once an operator other than a projection of columns has read its result.
+   * PostgreSQL moves one that only reads a position up to the reader of the projected column.
+   */
   private static CallSite markRead(PlanNode reader, CallSite site) {
     boolean isRead =
         NodeExpressions.getExpressions(reader).stream()
-                .filter(expression -> !(expression instanceof Column) || reader instanceof Filter)
-                .anyMatch(
-                    expression ->
-                        !Collections.disjoint(
-                            Expressions.getColumns(expression), site.subqueryResults()))
-            || Collections.disjoint(reader.getOutputColumns(), site.subqueryResults());
-    return site.isNested() && isRead ? site.nestIn(List.of()) : site;
+            .filter(expression -> !(expression instanceof Column) || reader instanceof Filter)
+            .anyMatch(
+                expression ->
+                    !Collections.disjoint(
+                        Expressions.getColumns(expression), site.subqueryResults()));
+    boolean isRenamed = Collections.disjoint(reader.getOutputColumns(), site.subqueryResults());
+    if (!site.isNested() || !(isRead || isRenamed)) {
+      return site;
+    }
+    boolean mayMove =
+        site.call().readsPosition()
+            && !site.subqueryResults().isEmpty()
+            && reader instanceof Project;
+    return (mayMove ? site.withTiming(Timing.UNKNOWN) : site).nestIn(List.of());
   }
 
   /**
@@ -320,9 +330,13 @@ final class SequenceCallPositions {
     return context.properties.isUnique(node, Set.of());
   }
 
+  private static String describeCall(SequenceCall call) {
+    return call.readsPosition() ? "a read of last_value" : call.functionName();
+  }
+
   private static SqlException createOrderFailure(SequenceCall first, SequenceCall second) {
     return SqlException.createUnsupported(
         "%s in another query level than %s of its sequence"
-            .formatted(first.functionName(), second.functionName()));
+            .formatted(describeCall(first), describeCall(second)));
   }
 }

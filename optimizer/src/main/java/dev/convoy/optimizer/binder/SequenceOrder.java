@@ -38,6 +38,11 @@ final class SequenceOrder {
       return functionName.equals("setval");
     }
 
+    /** Returns whether the call reads the sequence as a relation, which is not volatile. */
+    boolean readsPosition() {
+      return functionName.equals("last_value") || functionName.equals("last_called_value");
+    }
+
     private boolean isChange() {
       return isSetval() || functionName.equals("nextval");
     }
