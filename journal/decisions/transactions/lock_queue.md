@@ -71,3 +71,5 @@ An `UPDATE` of a third of 1.5 million rows took 2.3 s alone, and 5.9 and 2.3 s b
 - One connection with 500 rows was 15% slower in its one run. On three nodes it used to read its own replicas, and now asks the leaders.
 - Writers that all overlap reach 75 to 105% of one writer's rate. Each holder needs a read of the metadata, so that its entries carry the outcome of the last, and then its two rounds of replication. Only combining can do better.
 - A large `UPDATE` with a conflict runs its query three times.
+- A transaction that waits while it holds the locks of earlier statements cannot be overtaken. In one freight run on 12 nodes of two cores, with 120 connections and nearly all CPU time in use, a batch was queued for 2.4 s on average.
+  Its `DELETE` statements lock at once, and its commit then waits for the upserted keys.
