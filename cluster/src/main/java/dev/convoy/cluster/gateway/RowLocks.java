@@ -40,7 +40,8 @@ final class RowLocks {
 
   private static final Duration SELECTION_DELAY_PER_KEY = Duration.ofNanos(100_000);
 
-  private static final int MAX_HELD_KEY_COUNT = 1 << 17;
+  private static final int MAX_HELD_BYTES = 2 << 20;
+  private static final int BYTES_PER_KEY = 48;
   private static final int MAX_UNSENT_KEY_COUNT = 1 << 14;
 
   /** A request takes as much of a leader's memory as this many keys. */
@@ -69,9 +70,9 @@ final class RowLocks {
   @GuardedBy("this")
   private int unsentKeyCount;
 
-  /** The keys that were requested since the last {@link #releasePrepared}, also released ones. */
+  /** The leaders' memory for the requests since the last {@link #releasePrepared}, also released ones. */
   @GuardedBy("this")
-  private long requestedKeyCount;
+  private long requestedBytes;
 
   @GuardedBy("this")
   private int lastNumber;
@@ -257,7 +258,10 @@ final class RowLocks {
       requests.put(lastNumber, request);
       acquiringRequests.add(request);
       for (Target target : targetsByGroup.values()) {
-        requestedKeyCount += KEYS_PER_REQUEST + target.keys().length;
+        requestedBytes += (long) BYTES_PER_KEY * (KEYS_PER_REQUEST + target.keys().length);
+        for (RowLockProtocol.Read read : target.reads()) {
+          requestedBytes += read.primaryKeys() == null ? 0 : read.primaryKeys().length;
+        }
       }
     }
     request.queueAt(Math.min(rank, inheritedRank.get()));
@@ -318,13 +322,13 @@ final class RowLocks {
 
   /** Returns whether the locks may take much of the leaders' memory. */
   synchronized boolean isLarge() {
-    return requestedKeyCount > Limits.getLimit("held row locks", 1, MAX_HELD_KEY_COUNT);
+    return requestedBytes > Limits.getLimit("held row lock bytes", 1, MAX_HELD_BYTES);
   }
 
   /** Releases all locks. Call between statements, once their prepares hold the written rows. */
   synchronized void releasePrepared() {
     releaseStatements(0);
-    requestedKeyCount = 0;
+    requestedBytes = 0;
   }
 
   /** Releases the locks of the statements from {@code firstStatement} on. */
