@@ -70,7 +70,10 @@ final class RowLocks {
   @GuardedBy("this")
   private int unsentKeyCount;
 
-  /** The leaders' memory for the requests since the last {@link #releasePrepared}, also released ones. */
+  /**
+   * The leaders' memory for the requests since the last {@link #releasePrepared}, also released
+   * ones.
+   */
   @GuardedBy("this")
   private long requestedBytes;
 
