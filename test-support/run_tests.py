@@ -31,9 +31,8 @@ LATENCY_TAG = '@Tag("latency")'
 CORE_SHARE = 0.8
 MIN_JOB_CORE_COUNT = 0.8
 JOB_MEMORY_BYTES = 4 << 30
-# Tests of latency run one at a time on each of two sets of cores, which nothing else uses.
-LATENCY_SET_COUNT = 2
-LATENCY_SET_CORE_COUNT = 3
+# Tests of latency run one at a time, on cores that nothing else uses.
+LATENCY_CORE_COUNT = 6
 # Shorter classes share a JVM, and with it their compiled code and TestCluster.getShared().
 MAX_BATCHED_CLASS_SECONDS = 30
 MAX_BATCH_SECONDS = 150
@@ -181,22 +180,22 @@ def run_jobs(jobs: list[Job], totals: Totals) -> dict[str, Times]:
     """Returns the measured times of the classes that have passed in a JVM of their own."""
     all_cores = sorted(os.sched_getaffinity(0))
     max_job_count = max(1, os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // JOB_MEMORY_BYTES)
-    reserved_count = LATENCY_SET_COUNT * LATENCY_SET_CORE_COUNT
-    has_latency_sets = len(all_cores) >= 3 * reserved_count
-    latency_sets = [set(all_cores[-reserved_count:][index::LATENCY_SET_COUNT]) for index in range(LATENCY_SET_COUNT)]
+    can_reserve_cores = len(all_cores) >= 3 * LATENCY_CORE_COUNT
     pending = sorted(jobs, key=lambda job: -job.times.wall_seconds)
-    running: dict[int, tuple[Process, Job, set[int], float]] = {}
+    running: dict[int, tuple[Process, Job, float]] = {}
     measured_times = {}
 
     def find_free_cores(job: Job) -> set[int] | None:
-        running_jobs = [other for _, other, _, _ in running.values()]
-        has_latency_jobs = any(other.judges_latency for other in pending + running_jobs)
-        if job.judges_latency and has_latency_sets:
-            used_sets = [cores for _, _, cores, _ in running.values()]
-            return next((cores for cores in latency_sets if cores not in used_sets), None)
-        if not has_latency_sets and running_jobs and any(other.judges_latency for other in [job, *running_jobs]):
-            return None
-        cores = all_cores[:-reserved_count] if has_latency_sets and has_latency_jobs else all_cores
+        running_jobs = [other for _, other, _ in running.values()]
+        is_latency_job_running = any(other.judges_latency for other in running_jobs)
+        cores = all_cores
+        if not can_reserve_cores:
+            if is_latency_job_running or (job.judges_latency and running_jobs):
+                return None
+        elif job.judges_latency:
+            return None if is_latency_job_running else set(all_cores[-LATENCY_CORE_COUNT:])
+        elif is_latency_job_running or any(other.judges_latency for other in pending):
+            cores = all_cores[:-LATENCY_CORE_COUNT]
         load = sum(other.estimate_core_count() for other in running_jobs if not other.judges_latency)
         fits = load + job.estimate_core_count() <= CORE_SHARE * len(cores) and len(running) < max_job_count
         return set(cores) if fits or load == 0 else None
@@ -214,9 +213,9 @@ def run_jobs(jobs: list[Job], totals: Totals) -> dict[str, Times]:
             job.get_directory().mkdir(parents=True)
             process = Process(target=execute_job, args=(job, cores))
             process.start()
-            running[process.sentinel] = (process, job, cores, time.monotonic())
+            running[process.sentinel] = (process, job, time.monotonic())
         for sentinel in wait(list(running)):
-            process, job, _, job_start_time = running.pop(sentinel)
+            process, job, job_start_time = running.pop(sentinel)
             process.join()
             cpu_seconds = float((job.get_directory() / "cpu_seconds").read_text())
             times = Times(time.monotonic() - job_start_time, cpu_seconds)
