@@ -42,6 +42,23 @@ class SmallHeapLoadTest {
     }
   }
 
+  /** The keys together exceed the memory that the only leader gives one request for locks. */
+  @Test
+  void commitsManyDeferredUpsertsWithLongKeys() throws SQLException {
+    try (TestCluster node = new TestCluster(1, 4, "--memory", "512m", "--replicas", "1");
+        SqlClient client = new SqlClient(node.connect(1))) {
+      client.execute("CREATE TABLE labels (code text PRIMARY KEY, n integer)");
+      client.execute("BEGIN");
+      for (int first = 0; first < 60_000; first += 1000) {
+        client.execute(
+            "INSERT INTO labels SELECT repeat(md5(id::text), 16), 1 FROM generate_series(%d, %<d + 999) id ON CONFLICT (code) DO UPDATE SET n = excluded.n"
+                .formatted(first));
+      }
+      client.execute("COMMIT");
+      assertThat(client.queryValue("SELECT count(*) FROM labels")).isEqualTo("60000");
+    }
+  }
+
   @Test
   void survivesConcurrentLoads() throws Exception {
     try (SqlClient client = new SqlClient(cluster.connect(1));

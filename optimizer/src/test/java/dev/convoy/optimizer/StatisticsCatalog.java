@@ -154,7 +154,17 @@ public final class StatisticsCatalog implements Catalog {
         .forEach(value -> spreadKeys.add(value.value()));
     indexes.add(
         new IndexDescriptor(
-            table.tableId(), storage, ordinals, 2, predicateSql, spreadKeys, isReady));
+            table.tableId(),
+            storage,
+            ordinals,
+            2,
+            predicateSql,
+            spreadKeys,
+            isReady,
+            predicateSql == null ? null : IndexDescriptor.PREDICATE_VERSION,
+            null,
+            null,
+            predicateSql == null ? null : getDefaultCollation()));
   }
 
   /** Makes the indexes those of an earlier release. */

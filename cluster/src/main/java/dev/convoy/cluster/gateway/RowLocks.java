@@ -41,7 +41,7 @@ final class RowLocks {
   private static final Duration SELECTION_DELAY_PER_KEY = Duration.ofNanos(100_000);
 
   private static final int MAX_HELD_BYTES = 2 << 20;
-  private static final int BYTES_PER_KEY = 48;
+  static final int BYTES_PER_KEY = 48;
   private static final int MAX_UNSENT_KEY_COUNT = 1 << 14;
 
   /** A request takes as much of a leader's memory as this many keys. */
@@ -325,7 +325,11 @@ final class RowLocks {
 
   /** Returns whether the locks may take much of the leaders' memory. */
   synchronized boolean isLarge() {
-    return requestedBytes > Limits.getLimit("held row lock bytes", 1, MAX_HELD_BYTES);
+    return isLarge(requestedBytes);
+  }
+
+  static boolean isLarge(long lockBytes) {
+    return lockBytes > Limits.getLimit("held row lock bytes", 1, MAX_HELD_BYTES);
   }
 
   /** Releases all locks. Call between statements, once their prepares hold the written rows. */

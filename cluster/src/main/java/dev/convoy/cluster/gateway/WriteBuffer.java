@@ -82,6 +82,12 @@ final class WriteBuffer {
       return BYTES_PER_KEY * keyHashes.length + upsert.input().getRetainedBytes();
     }
 
+    /** Returns about how much of the leaders' memory its locks will take. */
+    long estimateLockBytes() {
+      return (long) RowLocks.BYTES_PER_KEY * keyHashes.length
+          + upsert.selectKeys().getRetainedBytes();
+    }
+
     Upsert selectRange(int firstRow, int endRow) {
       return new Upsert(
           statementNumber,
@@ -108,6 +114,10 @@ final class WriteBuffer {
 
   @GuardedBy("this")
   private long byteCount;
+
+  /** The flush requests the locks of all deferred upserts at once. */
+  @GuardedBy("this")
+  private long deferredLockBytes;
 
   /** Completes normally when the state is no longer {@link State#FLUSHING}. */
   @GuardedBy("this")
@@ -197,6 +207,7 @@ final class WriteBuffer {
       keyHashes.add(hash);
     }
     addBytes(entry.estimateBytes());
+    deferredLockBytes += entry instanceof Upsert upsert ? upsert.estimateLockBytes() : 0;
     state = state == State.EMPTY ? State.HOLDING : state;
   }
 
@@ -211,6 +222,7 @@ final class WriteBuffer {
 
   synchronized boolean isFull() {
     return byteCount > Limits.getLimit("write buffer bytes", 1, MAX_BYTES)
+        || RowLocks.isLarge(deferredLockBytes)
         || memory.isHeldLimitExceeded();
   }
 
@@ -328,6 +340,7 @@ final class WriteBuffer {
     List<Entry> removed = entries.stream().filter(isRemoved).toList();
     entries.removeIf(isRemoved);
     addBytes(-removed.stream().mapToLong(Entry::estimateBytes).sum());
+    deferredLockBytes = listUpserts().stream().mapToLong(Upsert::estimateLockBytes).sum();
     if (entries.isEmpty()) {
       keyHashes.clear();
     } else {
