@@ -199,6 +199,7 @@
 - [Projection to 40 TB with indexes](benchmark/projection.md)
 - [A benchmark that finds limits](benchmark/finding_limits.md)
 - [Figures of release 0.1.0](benchmark/release_0_1_0_figures.md)
+- [The write rate before and after the lock queue and the write buffer](benchmark/scale_out_record.md)
 - [The second 2 TB acceptance with indexes](benchmark/second_acceptance.md)
 - [The live load on a second schema](benchmark/second_schema.md)
 - [The live load on three and on twelve nodes](benchmark/three_and_twelve_nodes.md)
