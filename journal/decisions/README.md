@@ -181,6 +181,7 @@
 
 ## Testing
 
+- [Running all test classes side by side](testing/parallel_test_classes.md)
 - [Differential testing against PostgreSQL](testing/differential_testing.md)
 - [The history check](testing/history_check.md)
 - [A seeded simulation of the write path](testing/simulation.md)

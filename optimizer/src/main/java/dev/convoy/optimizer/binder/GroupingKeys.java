@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,7 +51,7 @@ final class GroupingKeys {
    */
   private final Map<Expression, Column> mergedColumns = new LinkedHashMap<>();
 
-  /** The COLLATE clauses of each key that is an input column. Binding drops them. */
+  /** The COLLATE clauses of each key that is an input column, in any collation. */
   private final Map<Column, List<String>> columnCollations = new HashMap<>();
 
   /** See {@link #listInlinedNames}, for each key that is an input column. */
@@ -126,15 +127,14 @@ final class GroupingKeys {
     Expression value = Objects.requireNonNullElse(mergedColumns.get(original), original);
     if (value instanceof Column column
         && (input.containsColumn(column) || columns.contains(column))) {
-      List<String> collations =
-          SyntaxTrees.streamNodes(term, Term.Collated.class).map(Term.Collated::collation).toList();
-      List<String> inlinedNames = listInlinedNames(term);
-      hasRespelledKey |=
-          !collations.equals(columnCollations.computeIfAbsent(column, _ -> collations))
-              || !inlinedNames.equals(
-                  columnInlinedNames.computeIfAbsent(column, _ -> inlinedNames));
+      recordColumnSpelling(column, term);
       columns.add(column);
       return column;
+    }
+    // A later cast absorbs the one of COLLATE, and so reads the column in place of this key.
+    if (value instanceof Cast(Column column, SqlType type, _)
+        && type.withCollation(null).equals(column.type().withCollation(null))) {
+      recordColumnSpelling(column, term);
     }
     Column key = term == null ? null : findKeyBySyntax(term);
     if (key == null) {
@@ -153,6 +153,15 @@ final class GroupingKeys {
       }
     }
     return key;
+  }
+
+  private void recordColumnSpelling(Column column, @Nullable Term term) {
+    List<String> collations =
+        SyntaxTrees.streamNodes(term, Term.Collated.class).map(Term.Collated::collation).toList();
+    List<String> inlinedNames = listInlinedNames(term);
+    hasRespelledKey |=
+        !collations.equals(columnCollations.computeIfAbsent(column, _ -> collations))
+            || !inlinedNames.equals(columnInlinedNames.computeIfAbsent(column, _ -> inlinedNames));
   }
 
   /**
