@@ -28,7 +28,7 @@ OUTPUT_DIRECTORY = ROOT / "target/test-output"
 LATENCY_TAG = '@Tag("latency")'
 
 # The remaining share of the cores absorbs bursts, such as the start of a cluster.
-CORE_SHARE = 0.8
+CORE_SHARE = 0.6
 MIN_JOB_CORE_COUNT = 0.8
 JOB_MEMORY_BYTES = 4 << 30
 # Tests of latency run one at a time, on cores that nothing else uses.

@@ -27,3 +27,4 @@ The longest class, `RecoveryScenarioTest`, took 13 minutes, and must be split to
   `nice` does not protect the other work, since each node has a session, and so a scheduling group, of its own.
 - **Two sets of three cores for the tests of latency.** `ZoneHistoryTest` has nine nodes, and uses 4.3 cores. There is now one set of six.
 - The new order and load showed two old races. `LockPollQueueTest` relied on a timer of 4 ms not firing on its own thread. `StalledUploadTest` hung, because a cancelled upload left its socket open until a garbage collection: 29 of 30 repetitions before the fix, and none of 200 after it.
+- **Jobs for 80% of the cores.** In a second run on the idle machine, three tests failed that had passed in the first. The share is now 60%, whose time is not measured.
